@@ -49,7 +49,8 @@ async def run_to_completion(awaitable: Awaitable[Result]) -> Result:
     """Await `awaitable`. If the caller is cancelled, it continues and its outcome is discarded."""
     task = asyncio.ensure_future(awaitable)
     task.add_done_callback(lambda _: task.cancelled() or task.exception())
-    return await asyncio.shield(task)
+    await asyncio.wait([task])  # from Python 3.14, `shield` logs a discarded exception
+    return task.result()
 
 
 class Signal:

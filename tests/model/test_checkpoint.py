@@ -129,6 +129,12 @@ def test_other_content_is_named(tmp_path, content, expected_message):
         Checkpoint(tmp_path / "model.pt")
 
 
+def test_refused_file_in_the_old_format_names_that_cause(tmp_path):
+    torch.save(argparse.Namespace(), tmp_path / "model.pt", _use_new_zipfile_serialization=False)
+    with pytest.raises(ConfigurationError, match=r"format from before torch 1\.6"):
+        Checkpoint(tmp_path / "model.pt")
+
+
 def test_state_dict_without_torch_names_the_extra(tmp_path, monkeypatch):
     torch.save(STATE, tmp_path / "model.pt")
     monkeypatch.setitem(sys.modules, "torch", None)

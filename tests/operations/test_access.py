@@ -288,8 +288,8 @@ def test_connection_past_the_limit_replaces_the_longest_idle_one(nodes, site):
 
         assert get_status_code(node, site, "/v1/chunks", NO_DIGESTS) == 200
 
+        assert send_request(connections[1], "/v1/chunks", NO_DIGESTS)[0] == 200
         with pytest.raises((ssl.SSLError, ConnectionError)):
             send_request(connections[0], "/v1/chunks", NO_DIGESTS)
-        assert send_request(connections[1], "/v1/chunks", NO_DIGESTS)[0] == 200
         for connection in connections:
             connection.close()

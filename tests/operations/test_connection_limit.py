@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.site import client as client_module
 from blockfed.site.diagnosis import Diagnosis
 from blockfed.transport import pool
@@ -79,6 +80,22 @@ def test_exiting_site_persists_its_update_on_one_connection(cluster, monkeypatch
     assert "not persisted" not in caplog.text
     assert all(list(worker.data_directory.rglob("persisted/*")) for worker in cluster.workers)
     cluster.close_round()
+
+
+@pytest.mark.parametrize(("failure_count", "is_reported"), [(1, False), (1000, True)])
+def test_site_check_repeats_a_link_probe_once(cluster, monkeypatch, failure_count, is_reported):
+    directory = cluster.enroll_site(f"probed-{failure_count}", ["report"])
+    send_probe, failures = Diagnosis._send_probe, list(range(failure_count))
+
+    async def refuse_probe(*arguments):
+        if failures:
+            raise RequestError(ErrorCode.UNREACHABLE, f"rejected tunnel {failures.pop()}")
+        return await send_probe(*arguments)
+
+    monkeypatch.setattr(Diagnosis, "_send_probe", refuse_probe)
+    findings = asyncio.run(Diagnosis(directory).run_checks())
+
+    assert any("rejected tunnel" in finding.result for finding in findings) == is_reported
 
 
 @pytest.mark.parametrize("limit", [1, 2])

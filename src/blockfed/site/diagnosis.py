@@ -16,7 +16,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.model.schema import format_names
 from blockfed.protocol import membership
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.membership import RoundRequirements
 from blockfed.protocol.rpc import Address, Empty, Frame
@@ -264,6 +264,16 @@ def select_probe_seconds(round_trip_seconds: float) -> float:
 
 
 async def _measure_rate(transfer: Callable[[float], Awaitable[int]], seconds: float) -> float:
+    """Try twice: a rejected tunnel can pass for a server's failure until the limit is known."""
+    try:
+        return await _time_transfers(transfer, seconds)
+    except RequestError as error:
+        if error.code is not ErrorCode.UNREACHABLE or isinstance(error, RequestTimeoutError):
+            raise
+    return await _time_transfers(transfer, seconds)
+
+
+async def _time_transfers(transfer: Callable[[float], Awaitable[int]], seconds: float) -> float:
     """Return the bytes per second of parallel `transfer(deadline)` calls."""
     started_at = get_monotonic_time()
     sizes = await run_all(transfer(started_at + seconds) for _ in range(PROBE_STREAM_COUNT))

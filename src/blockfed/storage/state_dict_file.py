@@ -77,6 +77,8 @@ def _load_state_dict(path: Path) -> dict[str, Any]:
     except Exception as error:  # the type depends on where the file is corrupt
         is_refused = isinstance(error, pickle.UnpicklingError)
         cause = "it holds other objects than tensors" if is_refused else str(error).split("\n")[0]
+        if is_refused and not is_zip:
+            cause += ", or has the format from before torch 1.6, which torch 2.16 refuses"
         raise ConfigurationError(
             f"cannot read {path} as a state dict: {cause}; "
             "write it with torch.save(model.state_dict(), path)"

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 
-from blockfed.concurrency import get_monotonic_time
+from blockfed.concurrency import get_monotonic_time, run_to_completion
 from blockfed.server.coordinator.state import ClusterState
 from blockfed.server.coordinator.state_store import StateStore
 
@@ -24,9 +24,7 @@ class LeaseWriter:
         self._changes.append(change)
         if self._next_write is None:
             self._next_write = asyncio.create_task(self._write_changes())
-            # Every caller may have disconnected before the write fails.
-            self._next_write.add_done_callback(lambda task: task.cancelled() or task.exception())
-        await asyncio.shield(self._next_write)
+        await run_to_completion(self._next_write)
 
     async def _write_changes(self) -> None:
         await asyncio.sleep(self._next_write_at - get_monotonic_time())
