@@ -41,7 +41,7 @@ tensors with the same shape and sample, and restored them. It was narrowed sever
 | Copy-on-write clones after each step | Not built: the writer gets a new address, which a CUDA graph or a flat buffer does not follow. |
 
 No such rule is sound. Early stopping that has loaded its best epoch, and a validation of that epoch that will swap back, leave the same process state,
-apart from code that has not run yet. So do `x += c` for good and `x += c` for a validation.
+apart from code that has not run yet. So do `x += c` for good and `x += c` for a validation. The exit therefore keeps the values, and warns that they changed after the last step.
 
 **Cost.** `python -m benchmarks.step_overhead 256 60`, alternately on an overloaded machine, gave 93.0 to 96.5% of the step rate without a site for 0.3.0, 89.6 to 93.7% before the
 removed sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms. On an idle machine, after the removal, three alternating runs of

@@ -169,6 +169,20 @@ def test_sigterm_keeps_a_permanent_merge_of_some_rows(tmp_path, has_later_step):
     assert torch.equal(model.base, base)
 
 
+@pytest.mark.parametrize("is_continuous", [False, True])
+@pytest.mark.parametrize("has_edit", [False, True])
+def test_sigterm_names_an_edit_after_the_last_step(tmp_path, caplog, is_continuous, has_edit):
+    with EditFederation(tmp_path, model := create_model(weight=(16, 16))) as federation:
+        arguments = model, federation.site_directory
+        loop = join_continuously(*arguments, COUNTS) if is_continuous else enter_round(*arguments)
+        with contextlib.suppress(SystemExit), loop:
+            take_steps(model.weight, 4)
+            model.weight.data -= has_edit * STEP_SIZE
+            terminate_and_wait()
+
+    assert ("changed 'weight' since the last optimizer step" in caplog.text) == has_edit
+
+
 def test_sigterm_keeps_the_pruning_of_a_vector(tmp_path):
     with (
         EditFederation(tmp_path, model := create_model(gate=(32,))) as federation,

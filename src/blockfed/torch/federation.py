@@ -352,6 +352,7 @@ class TrainingRound:
             if termination.is_requested and not self._has_offered_training:
                 tensors = self._base.tensors
                 self._session.undo_frozen_edits(lambda name: convert_to_tensor(tensors[name]))
+                self._session.log_trained_edits()
                 self._keep_interrupted_training(self._base)
                 self._close_round()
             else:

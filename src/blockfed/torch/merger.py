@@ -246,6 +246,7 @@ class Merger:
     def undo_frozen_edits(self) -> None:
         base = self._open_base()
         self._session.undo_frozen_edits(lambda name: convert_to_tensor(base[name]))
+        self._session.log_trained_edits()
 
     def start_report(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]

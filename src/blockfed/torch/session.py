@@ -250,6 +250,16 @@ class SiteSession:
             copy_tensors(sources, self.binding.tensors, self.binding.model)
             self.revert_check.record_progress({self.binding.schema.tensors[x].block for x in names})
 
+    def log_trained_edits(self) -> None:
+        """Call it after `undo_frozen_edits`. By value, a temporary edit equals a permanent one."""
+        if names := self.revert_check.find_edited_tensors(self.binding):
+            logger.warning(
+                "SIGTERM interrupted the program after it had changed %s since the last optimizer "
+                "step, and those values count as its training; undo a temporary edit, such as a "
+                "swapped-in average, in a finally clause",
+                format_names(names),
+            )
+
     def compute_block_counts(self, example_counts: Mapping[str, int]) -> dict[str, int]:
         """Return the example count of each block that may train."""
         return {
