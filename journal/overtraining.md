@@ -165,8 +165,29 @@ In the first five rows, a site started to train in its first reachable round. Up
 The target of 0.87 is missed by three of seven seeds; their mean with the other four is 0.870. It came from the
 [earlier simulation](continuous-training.md#the-merge-rule), which has 0.887 with the same seven schedules of reachable
 rounds. It keeps a held block's progress however long the site was away, whereas a site drops it after `max_staleness`
-rounds. By the last row, that may explain half of the difference; the rest was not isolated.
+rounds. That was a wrong guess, as the next section shows.
 
 Two other merge rules gained nothing in that simulation, over eight seeds with a mean of 0.884, and were not built.
 Also carrying half of a held update to a block that has changed since gave 0.885. Carrying all progress after a missed
 round, that update included, gave 0.851.
+
+## Why the cluster learns less
+
+`journal/alternatives/intermittent_sites.py` runs that benchmark's data and reachable rounds in memory, without the loops' or the servers' code. Each row keeps the
+changes of the one above, except where it says otherwise.
+
+| Simulation | Seeds 0 / 1 / 2 | Mean of seeds 0 to 6 |
+|---|---|---|
+| The documented rules. A site merges, trains and submits when it is reachable. | 0.885 / 0.853 / 0.897 | 0.888 |
+| No expiry, in this row only | 0.886 / 0.865 / 0.902 | 0.893 |
+| 20 steps at the other sites instead of 8, and less time before a snapshot | 0.877 / 0.843 / 0.891 | 0.881 |
+| A limit of 2 epochs; in this row only, the other sites also carry steps | 0.880 / 0.847 / 0.893 | 0.882 |
+| **A site merges as its round closes, and then goes offline** | 0.837 / 0.826 / 0.875 | 0.865 |
+| The cluster | 0.861 / 0.829 / 0.879 | 0.870 |
+
+A trace of the real sites showed the last pattern: the benchmark cuts a site off only after its reader has fetched the new version, and the site has that version by then.
+Its next snapshot has a few new steps, waits in the outbox for the whole absence, and counts with a stale weight. The steps of the absence arrive one visit later,
+or with half their size. Replacing an unsent update with a newer snapshot might recover that, and was not tried.
+
+A rerun of seed 0 on an overloaded machine, with rounds of 8 s, gave 0.845. Its 164 reachable rounds of a pathology site gave 163 updates, and the block advanced 7 times, as in memory.
+The first four rows were run before the script let a site replace an update that is refused as stale.
