@@ -21,13 +21,17 @@ With PyTorch 2.13, most such restarts already failed in `init_process_group`, al
 `tests/torch_adapter/test_data_parallel.py`. The first used to make rank 1 wait until rank 0 had exited, which no gather can
 survive. Rank 1 now waits until the first timeout has passed, and the test also compares both shards' values.
 
-**If only some ranks leave,** the others are inside a step, but their threads still answer. When the ranks stop waiting, each thread sends its private
-shards to rank 0, which saves them when it leaves the loop, also if it was the blocked rank. A shard may be in the middle of a write, or hold an average for a validation, so each rank records a
-checksum after each private step, and all shards must match the checksums of the same step. A layer's buffers are those of rank 0.
-The continuous loop gathered nothing after an exception, even on every rank; it now takes this path, which leaves the shared blocks out.
-Tests: `test_sharded_private_block_is_saved_if_only_one_rank_leaves` and the later ones. Under `torchrun` with three ranks and uneven or empty shards, an exception on the first or the
-last rank saved the exact values in both loops. The checksums of 20 tensors with 0.7 million values took 0.38, 0.37 and 0.38 ms of CPU time. None of this has run on a GPU, where a blocked rank copies on another
-stream, and NCCL may not release a blocked rank 0 before the launcher kills it.
+**Still open.** If only some ranks leave, the others are inside a step, and their shards are not saved.
+The continuous loop gathers nothing after an exception, even on every rank, because it cannot know that the others have left without waiting for them.
 
-**Still open.** If the ranks are at different steps, or a shard was edited since, no consistent value exists on them. Keeping the previous step's shards would cost
-each job a copy of its private blocks in device memory.
+**An attempt that was undone.** When the ranks stopped waiting, each barrier thread sent its private shards to rank 0, which saved them if all matched checksums
+of the same step. The continuous loop took that path after every exception. It saved exact values with three ranks and uneven shards, but an independent test, by a model, found three regressions under `torchrun`:
+
+| Trigger | Effect | Cause |
+|---|---|---|
+| Ctrl-C while one rank loads a batch | All held progress was lost | The barrier waited 30 s before the save, and `torchrun` kills the ranks 30 s after its signal. |
+| A private layer is unfrozen after the entry | The saved block mixed two steps, silently | The checksums covered the parameters that were trainable on entry. |
+| One rank hangs, and the other's collective times out | The job was still running after 150 s, instead of ending after 33 s | The barrier waits 30 minutes for a rank outside collectives. |
+
+Those are worse than losing the private steps since the last gather. A blocked rank would also have to copy its shards on another CUDA stream, which was never tested.
+A new attempt must save the held progress before any wait, and cover every private tensor, including buffers and frozen teachers.

@@ -194,15 +194,15 @@ def test_exit_barrier_ignores_an_exit_before_a_restart(tmp_path):
     torch.multiprocessing.spawn(start_rank, (reuse_exit_store, tmp_path), nprocs=2)
 
 
-def leave_sharded_loop(rank, directory, site_directory, delay_rank, late_rank=1):
+def leave_sharded_loop(rank, directory, site_directory, delay_second_rank):
     exit_barrier.MIN_WAIT_SECONDS = 5
     distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
     model = fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     next(loop)
     train_step(model, -rank)  # one element of each shard
-    if rank == late_rank:
-        delay_rank(model, directory)
+    if rank == 1:
+        delay_second_rank(model, directory)
     else:
         logging.getLogger("blockfed").addHandler(logging.FileHandler(directory / "log"))
     loop.close()
@@ -236,72 +236,34 @@ def test_rank_that_is_blocked_in_a_collective_does_not_hang_the_exit(federation,
     assert "rank 1 waits in a collective" in (tmp_path / "log").read_text()
 
 
-@pytest.mark.parametrize("blocked_rank", [0, 1])
-def test_sharded_private_block_is_saved_if_only_one_rank_leaves(federation, tmp_path, blocked_rank):
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a blocked rank sends no shard")
+def test_sharded_private_block_is_saved_if_only_one_rank_leaves(federation, tmp_path):
     site_directory = federation.enroll_site()
-    arguments = tmp_path, site_directory, start_unmatched_step, blocked_rank
-
-    torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
-
-    values = load_file(site_directory / "private.safetensors")["local"]
-    assert values.tolist() == [0.5] + [0] * (len(values) - 2) + [0.5]
-
-
-def edit_shard(model, directory):
-    model.local.data.to_local().add_(1)
-    start_unmatched_step(model, directory)
-
-
-def take_additional_step(model, directory):
-    torch.optim.SGD(model.parameters(), lr=1).step()
-    start_unmatched_step(model, directory)
-
-
-@pytest.mark.parametrize("delay_rank", [edit_shard, take_additional_step])
-def test_shards_of_different_steps_are_not_saved(federation, tmp_path, delay_rank):
-    site_directory = federation.enroll_site()
-
-    torch.multiprocessing.spawn(
-        leave_sharded_loop, (tmp_path, site_directory, delay_rank), nprocs=2
-    )
-
-    assert "not saved: rank 1 waits" in (tmp_path / "log").read_text()
-    assert not (site_directory / "private.safetensors").exists()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no rank keeps its previous shard")
-def test_private_block_is_saved_after_an_additional_step_of_one_rank(federation, tmp_path):
-    site_directory = federation.enroll_site()
-    arguments = tmp_path, site_directory, take_additional_step
+    arguments = tmp_path, site_directory, start_unmatched_step
 
     torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
 
     assert (site_directory / "private.safetensors").exists()
 
 
-def fail_continuous_loop(rank, directory, site_directory, blocked_rank):
-    exit_barrier.MIN_WAIT_SECONDS = 5
+def fail_continuous_loop(rank, directory, site_directory):
     distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
     model = fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))
     with (
-        contextlib.suppress(RuntimeError),
+        contextlib.suppress(ZeroDivisionError),
         join_continuously(model, site_directory, COUNTS, timeout=TIMEOUT) as site,
     ):
         train_step(model, -rank)
         site.finish_step()
-        if rank == blocked_rank:
-            train_step(model, 0)
-        raise RuntimeError
+        raise ZeroDivisionError
     os._exit(0)
 
 
-@pytest.mark.parametrize("blocked_rank", [None, 0])
-def test_exception_saves_only_the_sharded_private_block(federation, tmp_path, blocked_rank):
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an exception starts no gather")
+def test_exception_saves_the_sharded_private_block(federation, tmp_path):
     site_directory = federation.enroll_site()
-    arguments = tmp_path, site_directory, blocked_rank
 
-    torch.multiprocessing.spawn(fail_continuous_loop, arguments, nprocs=2)
+    torch.multiprocessing.spawn(fail_continuous_loop, (tmp_path, site_directory), nprocs=2)
 
+    assert (site_directory / "private.safetensors").exists()
     assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [0.5] * 2
-    record = federation.operator.get_record(federation.cluster.close_round(TIMEOUT))
-    assert not record.ledger.updates

@@ -261,7 +261,6 @@ class ContinuousSite:
             if not (is_consistent and termination.is_orderly(error)):
                 if self._ranks.is_owner:
                     self._merger.log_dropped_steps(f"the job ended with {error!r}")
-                self._ranks.gather_private_blocks()
                 return
             try:
                 self._resources.enter_context(self._optimizer_modes.enter_training_mode())

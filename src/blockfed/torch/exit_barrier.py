@@ -8,7 +8,6 @@ import logging
 import secrets
 import threading
 import time
-from collections.abc import Callable
 from datetime import timedelta
 from typing import Any, NamedTuple
 
@@ -27,7 +26,6 @@ logger = logging.getLogger(__name__)
 
 class _RankState(NamedTuple):
     has_left: bool
-    has_error: bool
     is_terminating: bool
     wait_seconds: float
     collective_counts: dict[str, int] | None  # by group name; None if a backend has no counter
@@ -36,9 +34,7 @@ class _RankState(NamedTuple):
 class ExitBarrier:
     """Every rank must create it. Nothing is exchanged until one calls `wait_for_ranks`."""
 
-    def __init__(self, on_failure: Callable[[Any], None] = lambda _: None) -> None:
-        """If the ranks stop waiting, each one's thread calls `on_failure` with a working group."""
-        self._on_failure = on_failure
+    def __init__(self) -> None:
         timeout = timedelta(seconds=MIN_WAIT_SECONDS + POLL_SECONDS)
         self._group = acquire_group(timeout)
         self._store = get_store(self._group)
@@ -47,15 +43,14 @@ class ExitBarrier:
         self._exit_key = keys[0]
         self._left_at: float | None = None
         self._wakeup = threading.Event()  # this rank has left, or is closing
-        self._is_closed = self._has_error = False
+        self._is_closed = False
         self._failure: str | None = "the loop has ended"
         self._thread = threading.Thread(target=self._run_thread, name="blockfed-exit", daemon=True)
         self._thread.start()
         atexit.register(self.close)  # finalization aborts a thread that is inside PyTorch
 
-    def wait_for_ranks(self, has_error: bool = False) -> None:
-        """Return once every rank has called it without an error, or raise `RuntimeError`."""
-        self._has_error = has_error
+    def wait_for_ranks(self) -> None:
+        """Return once every rank has called it, or raise `RuntimeError` on all that have."""
         self._left_at = time.monotonic()
         self._store.set(self._exit_key, "")
         self._wakeup.set()
@@ -78,14 +73,10 @@ class ExitBarrier:
             while not self._is_closed:
                 if self._store.check([self._exit_key]):
                     states = self._exchange_states()
-                    if failure := _find_failure(states):
-                        self._failure = failure
-                        with record_failure(self._group):
-                            self._on_failure(self._group)
-                        return
                     if all(state.has_left for state in states):
                         self._failure = None
                         return
+                    _validate_wait(states)
                 self._wakeup.wait(POLL_SECONDS)
         except (RuntimeError, ValueError) as error:  # the latter after `destroy_process_group`
             self._failure = str(error)
@@ -94,11 +85,7 @@ class ExitBarrier:
         left_at = self._left_at
         wait_seconds = 0 if left_at is None else time.monotonic() - left_at
         state = _RankState(
-            left_at is not None,
-            self._has_error,
-            termination.is_requested,
-            wait_seconds,
-            self._count_collectives(),
+            left_at is not None, termination.is_requested, wait_seconds, self._count_collectives()
         )
         states = [state] * self._group.size()
         with record_failure(self._group):
@@ -117,20 +104,17 @@ class ExitBarrier:
             return None
 
 
-def _find_failure(states: list[_RankState]) -> str | None:
+def _validate_wait(states: list[_RankState]) -> None:
     """Every rank has the same `states`, so all of them stop waiting together."""
-    if all(state.has_left for state in states):
-        return "a rank left the loop by an exception" if any(x.has_error for x in states) else None
     wait_seconds = max(state.wait_seconds for state in states)
     is_overdue = wait_seconds > MAX_WAIT_SECONDS or any(x.is_terminating for x in states)
     for rank, state in enumerate(states):
         if state.has_left or wait_seconds < MIN_WAIT_SECONDS:
             continue
         if is_overdue:
-            return f"rank {rank} has not left the loop after {wait_seconds:.0f} s"
+            raise RuntimeError(f"rank {rank} has not left the loop after {wait_seconds:.0f} s")
         if any(other.has_left and _is_blocked_by(state, other) for other in states):
-            return f"rank {rank} waits in a collective for a rank that left the loop"
-    return None
+            raise RuntimeError(f"rank {rank} waits in a collective for a rank that left the loop")
 
 
 def _is_blocked_by(state: _RankState, other: _RankState) -> bool:

@@ -3,7 +3,6 @@
 import copy
 import logging
 import sys
-from collections.abc import Collection
 from typing import Any
 
 import torch
@@ -14,7 +13,6 @@ from blockfed.torch.exit_barrier import ExitBarrier
 from blockfed.torch.group_pool import GROUP_TIMEOUT, acquire_group
 from blockfed.torch.naming import is_sharded_tensor
 from blockfed.torch.optimizers import discover_optimizers
-from blockfed.torch.private_shards import PrivateShards
 from blockfed.torch.weight_copies import TensorWriter
 
 logger = logging.getLogger(__name__)
@@ -32,19 +30,9 @@ class HostCopy:
         self._model = model
         self._tensors: dict[str, Tensor] = {}
         self._versions: dict[str, int] = {}  # of `_tensors`, when they last equaled the model's
-        self._private_shards = PrivateShards()
         discover_optimizers()
         self.gather_tensors()
-        self.exit_barrier = ExitBarrier(self._private_shards.gather_values)
-
-    def observe_private_steps(self, shared_paths: Collection[str]) -> None:
-        tensors = self._list_tensors()
-        ids = {id(x) for path, x in self._model.named_parameters() if path not in shared_paths}
-        self._private_shards.parameters = {
-            name: value
-            for name, value in tensors.items()
-            if id(value) in ids and value.requires_grad
-        }
+        self.exit_barrier = ExitBarrier()
 
     def gather_tensors(self) -> None:
         """Copy the model's structure and values to `module`, one tensor at a time."""
@@ -60,24 +48,16 @@ class HostCopy:
                 copies[id(tensor)] = self._store_value(name, value, tensor)
         if self._is_owner:
             _copy_structure(self._model, self.module, copies)
-        self._private_shards.discard_steps()
 
-    def gather_after_interruption(self, has_error: bool = False) -> None:
-        """Gather for the last save: only the private blocks if a rank stays or `has_error`."""
+    def gather_after_interruption(self) -> None:
+        """Gather the tensors for the last save, if every rank has left the loop."""
         if sys.is_finalizing() or not distributed.is_initialized():
             return
-        if has_error and not self._private_shards.has_steps:
-            return
         try:
-            self.exit_barrier.wait_for_ranks(has_error)
+            self.exit_barrier.wait_for_ranks()
             self.gather_tensors()
         except RuntimeError as error:
-            has_private_values = self._store_private_values()
-            if has_error and (has_private_values or not self._is_owner):
-                return  # the shared blocks' steps are dropped in any case
-            suffix = ", except for the private blocks" if has_private_values else ""
-            message = "the training since the last update or merge was not saved%s: %s"
-            logger.error(message, suffix, error)
+            logger.error("the training since the last update or merge was not saved: %s", error)
 
     @torch.no_grad()
     def scatter_changes(self) -> None:
@@ -100,18 +80,6 @@ class HostCopy:
             if is_sharded_tensor(target):
                 value = distribute_tensor(value, target.device_mesh, target.placements)
             writer.write_tensor(target, value)
-
-    def _store_private_values(self) -> bool:
-        """Copy the gathered private parameters, and this rank's buffers of their layers."""
-        values, parameters = self._private_shards.values, self._private_shards.parameters
-        if not values or any(x.shape != parameters[name].shape for name, x in values.items()):
-            return False
-        layers = {name.rpartition(".")[0] for name in values}
-        for name, tensor in self._list_tensors().items():
-            is_buffer = not (isinstance(tensor, nn.Parameter) or is_sharded_tensor(tensor))
-            if name in values or (is_buffer and name.rpartition(".")[0] in layers):
-                self._store_value(name, values.get(name, tensor.detach()), tensor)
-        return True
 
     def _average_buffer(self, value: Tensor) -> Tensor:
         """FSDP2 does not synchronize buffers, so each rank has the statistics of its own data."""

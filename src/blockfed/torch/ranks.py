@@ -65,8 +65,6 @@ class RankGroup:
         self, blocks_by_path: Mapping[str, str], get_selector: Callable[[], BlockSelector]
     ) -> None:
         """Make `gather_state` tell the owner's selector which blocks read data on other ranks."""
-        if self._host_copy:
-            self._host_copy.observe_private_steps(blocks_by_path)
         if self._group and not self._input_key_prefix:
             self._input_key_prefix = self.run_on_owner(lambda: f"blockfed/{secrets.token_hex(8)}")
         if self.is_owner:
@@ -145,11 +143,6 @@ class RankGroup:
         self._read_published_inputs()
         if self._host_copy:
             self._host_copy.gather_after_interruption()
-
-    def gather_private_blocks(self) -> None:
-        """Call it after an exception that drops the shared blocks' steps."""
-        if self._host_copy:
-            self._host_copy.gather_after_interruption(has_error=True)
 
     def broadcast_state(self, paths: Collection[str] | None = None) -> None:
         """Copy the owner's `module` to every rank's model, one tensor at a time.
