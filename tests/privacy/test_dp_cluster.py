@@ -415,6 +415,20 @@ def test_ledger_with_encrypted_charges_raises_without_their_key(directory, has_o
         BudgetLedger(directory).compute_spent_epsilon()
 
 
+def test_imported_charge_with_a_job_id_of_release_030_raises(directory):
+    """The key is right, but a random job ID cannot verify the decrypted mechanism."""
+    charge = Charge(mechanism=Mechanism(noise_multiplier=2, sample_rate=0.1), step_count=3)
+    charges = BudgetKey(directory).encrypt_charges(Charges(jobs={"0123456789abcdef": charge}))
+    content = LedgerRecord(charges=charges).encode()
+    (directory / LEDGER_FILE_NAME).write_bytes(content)
+
+    with pytest.raises(ConfigurationError, match="from before that import"):
+        BudgetLedger(directory).compute_spent_epsilon()
+    with pytest.raises(ConfigurationError, match="from before that import"):
+        create_trainer(create_model(), directory).take_step()
+    assert (directory / LEDGER_FILE_NAME).read_bytes() == content
+
+
 def test_charges_that_release_030_has_imported_are_decrypted(directory):
     charges = import_encrypted_charges(directory)
 
