@@ -13,4 +13,7 @@ workers have already prefetched, and a second pass over the sampler advances its
 **Tests.** `test_tokens_of_a_packed_batch_are_not_examples` in `tests/torch_adapter/test_lightning_hooks.py`, with persistent workers, truncated epochs and
 a hook that reads the same loader.
 
-**Still open** for a loader with its own iterator, and for several loaders. The tensor alone cannot decide: 6 rows are 6 examples in one program, and 2 packed ones in another.
+**Batches out of order.** An independent test, by a model, suspected `DataLoader(in_order=False)`. Its workers return the batches in another order, so a batch got the smaller of its own size and
+another's, also without packing. Such an iterator now counts as unobserved. Test: `test_batches_out_of_order_count_their_own_examples`.
+
+**Still open** for a loader with its own iterator or with `in_order=False`, and for several loaders. The tensor alone cannot decide: 6 rows are 6 examples in one program, and 2 packed ones in another.

@@ -10,6 +10,7 @@ import torch
 from safetensors.torch import load_file
 
 from blockfed import BlockfedError, Client
+from blockfed.torch import ModelMismatchError
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT
 from tests.torch_adapter.test_lightning import StepModule, lightning
 
@@ -234,6 +235,44 @@ def test_tokens_of_a_packed_batch_are_not_examples(federation, caplog, options):
 
     assert update.trained_counts == {"rare": 6}
     assert "pass count_examples" not in caplog.text
+
+
+class DelayedExamples:
+    """Example 0 is returned only after the trainer has received another worker's batch."""
+
+    def __init__(self):
+        self.has_trained = torch.multiprocessing.Event()
+
+    def __getitem__(self, index):
+        assert index or self.has_trained.wait(TIMEOUT)
+        return torch.zeros(3)
+
+
+class NotifyingModule(ImageListModule):
+    def on_train_batch_end(self, *_):
+        self.trainer.train_dataloader.dataset.has_trained.set()
+
+
+def test_batches_out_of_order_count_their_own_examples(federation):
+    loader = torch.utils.data.DataLoader(
+        DelayedExamples(), batch_sampler=[[0], [1, 2, 3, 4]], num_workers=2, in_order=False
+    )
+    build_trainer(federation.enroll_site(), {"rare": 5}).fit(NotifyingModule(), loader)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": 5}
+
+
+@pytest.mark.xfail(raises=ModelMismatchError, strict=True, reason="pruning renames the parameter")
+def test_steps_under_model_pruning_are_submitted(federation, loader):
+    module, trainer = StepModule(), build_trainer(federation.enroll_site())
+    parameters = [(module.network, "common")]
+    pruning = lightning.pytorch.callbacks.ModelPruning("l1_unstructured", parameters, amount=1)
+    trainer.callbacks.append(pruning)
+    trainer.fit(module, loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
 
 
 def test_rounding_of_an_average_declares_no_untrained_block(federation):

@@ -38,6 +38,8 @@ def observe_sampled_batches() -> None:
 
 def pop_sampled_size(iterator: object) -> int:
     """Call it once for each batch of `iterator`. Returns 0 if its size was not recorded."""
+    if not getattr(iterator, "_in_order", True):
+        return 0  # with `in_order=False`, workers return the batches in another order
     if isinstance(iterator, _BaseDataLoaderIter) and iterator in _sizes and _sizes[iterator][1]:
         return _sizes[iterator][1].popleft()
     return 0
