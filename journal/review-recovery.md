@@ -12,7 +12,8 @@ One replica ran rounds of three short-lived clients. We compared `tracemalloc` s
 - The digest table gains 33 bytes for each version, by design.
 - pydantic's cache of short strings fills slowly, and ended at 1.33 MB in a separate loop. Our wrong guess was that it explained all of the growth;
   a run without it still grew.
-- We did not repeat the run of 15,000 rounds, so the resident size still has no measured bound.
+- With one lasting site, and a new client every 250 rounds, the leader's private memory was 90.7 MB at round 250, 92.1 MB at round 4,250 and 92.5 MB at round 7,500.
+  The later slope is 0.11 kB per round, in one run. We did not repeat the run of 15,000 rounds with short-lived clients, so no bound is shown.
 
 ## Other leads
 
