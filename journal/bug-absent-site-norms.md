@@ -32,7 +32,7 @@ any site reports after a break, the median is that of the others.
 **The drift.** That left the first test's own case: four of nine sites return after 100 idle rounds, and expect a new median in their fifth round.
 The fifth test has three of ten return, and needs the old one. The returning sites' own old norms tell them apart. `norm_drift.py` scales the absent sites' norms by that
 change when it computes the limit, so no sample, count or weight changes. The factor comes from the parent's ledger, so a new leader has the same one.
-It also serves a single site with K = 1, which was refused at 100 times the absent sites' norms.
+It also follows the gradual growth of a single site with K = 1, which was refused at 100 times the absent sites' norms.
 
 | Bound | Why |
 |---|---|
@@ -40,6 +40,8 @@ It also serves a single site with K = 1, which was refused at 100 times the abse
 | A newly refused norm is over 300 times its site's last accepted one | Three sites with tiny norms cannot get the others refused. With 100, 28 honest updates were newly refused in 600 histories. |
 | A newly admitted norm is within 300 times its site's last accepted one | A 1,000-fold jump stays refused, also if every active site has it. |
 | Growth is the smallest of all active sites' | One unchanged site disproves it. |
+| A sample above the ordinary limit starts no history | An independent test, by a model, showed that the first version took a refused norm for an accepted one: the same fault was then committed, and its correction looked like a decay. |
+| The median moves no further than to the active sites' own | In that test, three short last updates and a return to the median raised the limit 20-fold. |
 | A factor below 2 is ignored | Noise of 1.27 admitted a fault at the edge of the limit. |
 
 `python -m tests.coordinator.norm_histories 2000` runs both rules on 2,000 random histories of 100 rounds, with five patterns of participation and six
@@ -47,8 +49,8 @@ learning rate schedules. In some, every active site is faulty, which neither rul
 
 | Updates | All | Wrong with both | Corrected | Newly wrong |
 |---|---|---|---|---|
-| Honest | 674,447 | 5,930 | 1,380 | 5 |
-| 1,000-fold faults | 41,422 | 7,718 | 166 | 20 |
+| Honest | 674,447 | 5,815 | 1,495 | 5 |
+| 1,000-fold faults | 41,422 | 7,736 | 148 | 20 |
 
 **What no rule can do.** The guard sees only norms, so two histories with the same norms get the same verdicts.
 
@@ -56,6 +58,7 @@ learning rate schedules. In some, every active site is faulty, which neither rul
   The same norms result from a 1,000-fold fault at every active site after a 5-fold decay. That is 16 of the 20 newly admitted faults, in one history. The other 4
   followed faults that both rules had admitted. Such a fault was already admitted from the 25th round.
 - An honest 1,000-fold growth has the norms of a shared fault, and stays refused until the expiry.
+- A single site's sudden growth beyond the limit has the norms of a lasting fault, and stays refused for good.
 - A 1,000-fold fault after a 1,000-fold decay has the norms of a schedule that starts again, and stays admitted.
 - In the first 24 rounds, absent sites look like slow ones, and the limit is that of release 0.3.0.
 

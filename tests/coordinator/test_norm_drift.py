@@ -83,6 +83,39 @@ def test_minority_does_not_change_the_verdicts_on_returning_sites(drifted_norm, 
     assert block.commit_round(dict.fromkeys(reversed(range(site_count)), 1)) == set()
 
 
+def create_block_after_round(last_norms):
+    """Ten sites have sent the norm 1, or `last_norms`, before idle rounds."""
+    block = create_block(10, idle_round_count=0)
+    block.commit_round(dict.fromkeys(range(10), 1) | last_norms)
+    block.commit_idle_rounds(26)
+    return block
+
+
+def test_refused_norm_does_not_raise_its_sites_limit():
+    block = create_block_after_round({9: 1000})
+    commit_rounds(block, [20] * 3, 4)
+
+    assert block.commit_round({9: 1000}) == {9}
+
+
+def test_corrected_faults_are_no_decay():
+    block = create_block_after_round({0: 1000, 1: 1000, 9: 0.002})
+    block.commit_round([1] * 3)
+
+    assert block.ledger.norm_drifts[BLOCK.name].factor == 1
+    assert block.commit_round({9: 1}) == set()
+
+
+@pytest.mark.parametrize(
+    ("last_norm", "own_norm", "norm", "expected"), [(0.05, 4, 1000, {9}), (90, 0.002, 5, set())]
+)
+def test_return_to_the_median_changes_no_limit(last_norm, own_norm, norm, expected):
+    block = create_block_after_round(dict.fromkeys(range(3), last_norm) | {9: own_norm})
+    commit_rounds(block, [1] * 3, 4)
+
+    assert block.commit_round({9: norm}) == expected
+
+
 def test_schedule_may_start_again():
     block = create_block()
     commit_rounds(block, [1e-4] * 4, 5)

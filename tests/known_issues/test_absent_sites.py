@@ -18,3 +18,7 @@ def test_1000_fold_fault_is_refused_after_a_1000_fold_decay():
     commit_rounds(block, [0.001] * 4, 5)
 
     assert block.commit_round([0.001, 0.001, 0.001, 1]) == {3}
+
+
+def test_sudden_200_fold_growth_of_a_single_site_is_accepted():
+    assert commit_rounds(create_block(min_contributors=1), [200], 60)[-1] == set()

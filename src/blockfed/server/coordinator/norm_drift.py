@@ -36,9 +36,10 @@ def measure_norm_drifts(
         sites -= missed_counts.keys()
         if not 0 < 2 * len(sites) <= len(norms):
             continue
-        histories = {}
+        histories, parent_norms = {}, parent.latest_norms.get(block, {}).values()
+        max_norm = max_ratio * (compute_median([n for n in parent_norms if n > 0], 1) or 0)
         for site in sorted(sites):
-            history = _get_history(parent, block, site)
+            history = _get_history(parent, block, site, max_norm)
             if (update := ledger.updates_by_site.get(site)) and update.norms.get(block):
                 history = history._replace(accepted_norm=update.norms[block])
             histories[site] = history
@@ -78,11 +79,12 @@ def _compute_common_growth(measured: list[tuple[float, NormHistory]], max_growth
     return max(1, min(ratios))
 
 
-def _get_history(parent: Ledger, block: str, site: str) -> NormHistory:
+def _get_history(parent: Ledger, block: str, site: str, max_norm: float) -> NormHistory:
+    """A sample above `max_norm` may have been refused, so it starts no history."""
     if (drift := parent.norm_drifts.get(block)) and site in drift.histories:
         return drift.histories[site]
     norm = parent.latest_norms.get(block, {}).get(site, 0)
-    return NormHistory(norm, norm)
+    return NormHistory(norm, norm) if norm <= max_norm else NormHistory(0, 0)
 
 
 class DriftCorrection:
@@ -102,14 +104,19 @@ class DriftCorrection:
             norm if site in drift.histories or site in reporting_sites else norm * drift.factor
             for site, norm in norms.items()
         ]
-        self.scaled_median = compute_median(scaled_norms, 1) or median
+        # Sites that only return to the median show no change of the others' norms.
+        active_norms = [parent.latest_norms[block][site] for site in drift.histories]
+        low, high = sorted((median, compute_median(active_norms, 1) or median))
+        self.scaled_median = min(max(compute_median(scaled_norms, 1) or median, low), high)
 
     def compute_limit(self, site: str, max_ratio: float, allowance: float) -> float:
         """Return the limit from the scaled median, as far as the site's own norms support it."""
-        history = _get_history(self._parent, self._block, site)
-        initial_norm, accepted_norm = (norm or self._median for norm in history)
+        max_norm = max_ratio * self._median
+        initial_norm, accepted_norm = _get_history(self._parent, self._block, site, max_norm)
         reference, scaled_reference = allowance * self._median, allowance * self.scaled_median
-        own_reference = MAX_GROWTH_FACTOR * accepted_norm
-        min_reference = min(reference, max(own_reference, RESTART_FACTOR * initial_norm))
+        own_reference = MAX_GROWTH_FACTOR * (accepted_norm or self._median)
+        min_reference = reference
+        if initial_norm:
+            min_reference = min(reference, max(own_reference, RESTART_FACTOR * initial_norm))
         max_reference = max(reference, own_reference)
         return max_ratio * min(max(scaled_reference, min_reference), max_reference)
