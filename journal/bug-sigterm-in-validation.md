@@ -15,7 +15,7 @@ The continuous loop sampled only in `finish_step`, so a validation before that c
 optimizer step (`test_sigterm_before_finish_step_resets_a_temporary_merge`).
 
 The first sample was 32 adjacent elements, and missed a merge into the queries and values of a fused projection. It is now a line along each axis, of
-frozen and trained tensors alike. Comparing the whole base at the exit was not built: it cannot tell when the base changed, and would undo a permanent merge
+frozen and trained tensors alike. A sample of 96 tensors takes 0.19 to 0.20 ms of CPU time instead of 0.04 to 0.05 ms, in three alternating runs. Comparing the whole base at the exit was not built: it cannot tell when the base changed, and would undo a permanent merge
 from earlier in the round (`test_sigterm_keeps_a_permanent_merge_of_some_rows`).
 
 The rule also required exact equality with the version, which the rounding of an earlier validation prevents, so it worked only in a round's first one.

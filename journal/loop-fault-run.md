@@ -28,3 +28,17 @@ with an undisturbed job, after which only a block that its last update offered a
 | 200, 4 | 83 | No violation |
 | 180, 5 | 73 | No violation |
 | 200, 3, masked, `max_local_epochs = 0.15` | 84 | No violation. Checked against a limit of 1, it has 10; without its freezes, 4. |
+
+A third review found the limits still lenient: they counted steps that were already lost, and ignored the further epoch of each held or missed round. Each step's event
+now lists the steps that the module holds. A limit needs enough of those, and a SIGKILL or an exception must fall between a step's last sighting and the next step.
+No cause excuses a step of a counted block, and a step beyond a limit must not count. Missed rounds are known only while the sites are cut off, so that is a lower bound.
+
+The old checker also reported 4 steps that had joined a held block at a merge, and were dropped with it by the documented rule. The sightings now show that.
+
+| Seconds, seed, all with `max_local_epochs = 0.15` | Versions | Result |
+|---|---|---|
+| 200, 2 | 84 | No violation |
+| 200, 3 | 83 | No violation |
+| 200, 4 | 83 | No violation |
+| 170, 5, masked | 67 | No violation |
+| 100, 3, with a seeded bug: held rounds do not raise the limit | 54 | 334 lost steps. The old checker excuses all of them. |

@@ -244,17 +244,25 @@ def create_layers_model():
     return model
 
 
-def run_two_rounds(tmp_path, model, train_round):
+def run_two_rounds(tmp_path, model, train_round, blocks=ONE_BLOCK, dtype=torch.float32):
     """Return the site's steps by tensor. The first round is held."""
-    with EditFederation(tmp_path, model, 2) as federation:
+    with EditFederation(tmp_path, model, 2, blocks) as federation:
         for is_held in (True, False):
-            with enter_round(model, federation.site_directory) as training_round:
+            with enter_round(model.to(dtype), federation.site_directory) as training_round:
                 train_round(is_held)
                 training_round.submit(COUNTS)
             if not is_held:
                 federation.submit_peer_update()
             steps = federation.commit_steps()
     return {name: round(2 * float(values.mean()), 1) for name, values in steps.items()}
+
+
+def train_after_trial_steps(model, take_step):
+    state = copy.deepcopy(model.state_dict())
+    for step_index in range(3 + 4):
+        if step_index == 3:
+            model.load_state_dict(state)
+        take_step()
 
 
 def take_module_steps(model, optimizers, step_count):
@@ -328,42 +336,26 @@ def test_held_adapter_returns_after_a_validation_and_a_reload(tmp_path, blocks, 
     model = create_adapter_model()
     model.base.data[0] /= 1000  # its rounding errors are large for these elements
     model.adapter.data /= 20
-    with EditFederation(tmp_path, model, 2, blocks) as federation:
-        for is_held in (True, False):
-            with enter_round(model.to(dtype), federation.site_directory) as training_round:
-                merge_adapter(model, is_permanent=False)
-                model.base.data -= model.adapter.data  # leaves rounding errors
-                state = copy.deepcopy(model.state_dict())
-                take_steps(model.adapter, 3)
-                model.load_state_dict(state)
-                take_steps(model.adapter, 4)
-                training_round.submit(COUNTS)
-            if not is_held:
-                federation.submit_peer_update()
-            steps = federation.commit_steps()
 
-    assert 2 * steps["adapter"].mean() == pytest.approx(8, abs=0.1)
+    def train_round(_):
+        merge_adapter(model, is_permanent=False)
+        model.base.data -= model.adapter.data  # leaves rounding errors
+        train_after_trial_steps(model, lambda: take_steps(model.adapter, 1))
+
+    assert run_two_rounds(tmp_path, model, train_round, blocks, dtype)["adapter"] == 8
 
 
 def test_held_student_returns_after_a_reload_beside_a_momentum_encoder(tmp_path):
-    def take_momentum_steps(step_count):
-        for _ in range(step_count):
-            model.base.data.lerp_(model.adapter.data, 0.001)
-            take_steps(model.adapter, 1)
+    def take_step():
+        model.base.data.lerp_(model.adapter.data, 0.001)
+        take_steps(model.adapter, 1)
 
-    with EditFederation(tmp_path, model := create_adapter_model(), 2, TWO_BLOCKS) as federation:
-        for is_held in (True, False):
-            with enter_round(model, federation.site_directory) as training_round:
-                state = copy.deepcopy(model.state_dict())
-                take_momentum_steps(3)
-                model.load_state_dict(state)
-                take_momentum_steps(4)
-                training_round.submit(COUNTS)
-            if not is_held:
-                federation.submit_peer_update()
-            steps = federation.commit_steps()
+    def train_round(_):
+        train_after_trial_steps(model, take_step)
 
-    assert 2 * steps["adapter"].mean() == pytest.approx(8, abs=0.05)
+    model = create_adapter_model()
+
+    assert run_two_rounds(tmp_path, model, train_round, TWO_BLOCKS)["adapter"] == 8
 
 
 def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):
