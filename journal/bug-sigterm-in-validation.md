@@ -25,6 +25,9 @@ It now tolerates errors that are within 8 epsilons of the tensor and a quarter o
 if any hook may edit them, and restores them in `on_exception`. Calling `WeightAveraging`'s swap again would need no copy, but covers neither a module's own
 hooks nor an interrupted swap. Letting the validation finish could outlast the scheduler's wait. The test is `test_sigterm_undoes_only_the_edit_of_an_unfinished_validation`.
 
+An independent test, by a model, found that the copy overwrote the swap-back of an earlier callback's `on_exception`; such a callback now disables it. Still open: the rounding
+of a frozen parameter's average passes for a merge, so nothing is restored.
+
 **Trained parameters in other loops: open.** A swapped-in average is still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
 program that will swap back already holds that copy. So a fix sampled each trained tensor after each step, searched the heap after SIGTERM for
 tensors with the same shape and sample, and restored them. It was narrowed several times, and then removed.

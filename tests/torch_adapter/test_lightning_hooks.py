@@ -167,6 +167,40 @@ def test_sigterm_undoes_only_the_edit_of_an_unfinished_validation(
     assert federation.fetch_values("common", 4) == private_values == expected_values
 
 
+class SwappingCallback(lightning.pytorch.Callback):
+    def on_validation_start(self, trainer, module):
+        self.state = copy.deepcopy(module.state_dict())
+        for parameter in module.parameters():
+            parameter.data.div_(2).add_(1e-9)
+
+    def on_validation_end(self, trainer, module, *_):
+        module.load_state_dict(self.state)
+
+
+class RestoringCallback(SwappingCallback):
+    on_exception = SwappingCallback.on_validation_end
+
+
+FROZEN_EDIT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may be a merge")
+
+
+@pytest.mark.parametrize(
+    ("callback_class", "index"),
+    [(RestoringCallback, 0), pytest.param(SwappingCallback, 1, marks=FROZEN_EDIT)],
+)
+def test_sigterm_undoes_a_callbacks_swap_beside_a_frozen_parameter(
+    federation, loader, callback_class, index
+):
+    trainer, module = build_trainer(federation.enroll_site()), TerminatedValidationModule()
+    trainer.callbacks.insert(index, callback_class())
+    module.network.local.requires_grad_(False)
+    with pytest.raises(SystemExit):
+        trainer.fit(module, loader, loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 3) == [1, 1, 1]
+
+
 class ImageListModule(StepModule):
     def training_step(self, batch, batch_index):
         return self.network(batch_index)

@@ -15,11 +15,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.counts import validate_count
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
-from blockfed.torch.evaluation_state import (
-    OptimizerModes,
-    preserve_training_state,
-    use_training_mode,
-)
+from blockfed.torch.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.limits import IterateCopies
@@ -110,7 +106,6 @@ class ContinuousSite:
         self._timeout = timeout
         self._ranks = RankGroup(model)
         self._iterates = IterateCopies(model)
-        self._optimizer_modes = OptimizerModes(model)
         self._resources = contextlib.ExitStack()
         self._metrics: dict[str, SupportsFloat] = {}
         self._step_started_at = 0.0
@@ -147,8 +142,7 @@ class ContinuousSite:
         step_seconds = started_at - self._step_started_at
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
         if action is not None:
-            with self._optimizer_modes.enter_training_mode():
-                self._run_action(action, step_seconds)
+            self._run_action(action, step_seconds)
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
 
@@ -239,7 +233,6 @@ class ContinuousSite:
             self._end_early(BlockfedError("finish_step has failed"))
             return
         self._is_ready, timeout = False, self._compute_exit_timeout()
-        self._resources.enter_context(self._optimizer_modes.enter_training_mode())
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
         self._gather_counted_state()
@@ -263,7 +256,6 @@ class ContinuousSite:
                     self._merger.log_dropped_steps(f"the job ended with {error!r}")
                 return
             try:
-                self._resources.enter_context(self._optimizer_modes.enter_training_mode())
                 if not self._holds_whole_version:
                     self._ranks.gather_after_interruption()
                 if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited

@@ -4,16 +4,13 @@ import contextlib
 import functools
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any, TypeVar, cast
-from weakref import WeakKeyDictionary
 
 import torch
 from torch import Tensor, nn
-from torch.optim.optimizer import Optimizer
 
 from blockfed.torch.dp_guard import allow_changes
-from blockfed.torch.optimizers import find_mode_switches, list_optimizers
+from blockfed.torch.optimizers import find_mode_switches
 from blockfed.torch.statistics import get_requested_mode
-from blockfed.torch.steps import list_parameters, observe_steps, observer_lock
 
 Item = TypeVar("Item")
 Method = TypeVar("Method", bound=Callable[..., Any])
@@ -38,46 +35,6 @@ def enter_training_mode(model: nn.Module) -> Iterator[None]:
         yield
     finally:
         _restore_modes(modes)
-
-
-class OptimizerModes:
-    """Follows the optimizers that take a step, for as long as it exists."""
-
-    def __init__(self, model: nn.Module) -> None:
-        self._model = model
-        self._optimizers: WeakKeyDictionary[Optimizer, None] = WeakKeyDictionary()  # by last step
-        observe_steps(self)
-
-    def record_step(self, optimizer: Optimizer) -> None:
-        self._optimizers.pop(optimizer, None)
-        self._optimizers[optimizer] = None
-
-    @contextlib.contextmanager
-    def enter_training_mode(self) -> Iterator[None]:
-        """Put schedule-free optimizers into the mode in which the continuous loop reads weights.
-
-        In evaluation mode, those lag by a distance that has built up over all earlier rounds.
-        """
-        switches = find_mode_switches(self._model, self._list_current_optimizers())
-        switches = [switch for switch in switches if not _get_optimizer_mode(switch)]
-        try:
-            for switch in switches:
-                _set_optimizer_mode(self._model, switch, True)
-            yield
-        finally:
-            for switch in switches:
-                _set_optimizer_mode(self._model, switch, False)
-
-    def _list_current_optimizers(self) -> Iterator[Optimizer]:
-        """Omit each that another has replaced, because its iterate lacks the later training."""
-        stepped_ids: set[int] = set()
-        with observer_lock:
-            optimizers = list(self._optimizers)
-        for optimizer in reversed(optimizers):
-            ids = set(map(id, list_parameters(optimizer)))
-            if stepped_ids.isdisjoint(ids):
-                yield optimizer
-            stepped_ids |= ids
 
 
 def use_training_mode(method: Method) -> Method:
@@ -116,9 +73,7 @@ def preserve_training_state(model: nn.Module) -> Iterator[None]:
     """
     modes = [(module, get_requested_mode(module)) for module in model.modules()]
     buffers = [(module, *item) for module, _ in modes for item in module._buffers.items()]
-    optimizer_modes = [
-        (x, _get_optimizer_mode(x)) for x in find_mode_switches(model, list_optimizers())
-    ]
+    optimizer_modes = [(x, _get_optimizer_mode(x)) for x in find_mode_switches(model)]
     for optimizer, _ in optimizer_modes:
         _set_optimizer_mode(model, optimizer, False)
     try:

@@ -93,6 +93,9 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         if self.site is None or not self.site._ranks.is_owner or is_sharded_module(pl_module):
             return
+        earlier_callbacks = trainer.callbacks[: trainer.callbacks.index(self)]
+        if any(map(_undoes_own_edit, earlier_callbacks)):  # the copy would have that edit
+            return
         has_average = any(hasattr(callback, "_swap_models") for callback in trainer.callbacks)
         if has_average or any(map(_has_validation_hook, (pl_module, *trainer.callbacks))):
             try:
@@ -159,9 +162,15 @@ def _find_iterator(trainer: Trainer) -> object:
 
 def _has_validation_hook(owner: Callback | LightningModule) -> bool:
     """Return whether `owner` runs the program's code at the start of a validation."""
-    hooks = (owner.on_validation_start, owner.on_validation_epoch_start)
-    modules = (str(getattr(hook, "__module__", "")) for hook in hooks)
-    return any(not name.startswith(("lightning.", __name__)) for name in modules)
+    return any(map(_is_program_hook, (owner.on_validation_start, owner.on_validation_epoch_start)))
+
+
+def _undoes_own_edit(callback: Callback) -> bool:
+    return all(map(_is_program_hook, (callback.on_validation_start, callback.on_exception)))
+
+
+def _is_program_hook(hook: object) -> bool:
+    return not str(getattr(hook, "__module__", "")).startswith(("lightning.", __name__))
 
 
 def _get_batch_size(size: int, batch: Any) -> int:

@@ -65,10 +65,10 @@ def find_iterate(parameter: Tensor) -> Tensor | None:
     )
 
 
-def find_mode_switches(model: nn.Module, optimizers: Iterable[Optimizer]) -> list[Any]:
+def find_mode_switches(model: nn.Module) -> list[Any]:
     """Return the schedule-free optimizers of `model`, whose `train` and `eval` move its weights."""
     switches: list[Any] = []
-    for optimizer in optimizers:
+    for optimizer in _registry.list_optimizers():
         state = getattr(optimizer, "state", {})
         if not any("z" in state.get(parameter, ()) for parameter in model.parameters()):
             continue
