@@ -23,6 +23,11 @@ the registration that follows. The wait is at the end instead.
 **Still not checked.** The checker permits the refusal of a site that keeps holding a block, but does not require it. Any time
 offline between the faults and the commit justifies a lost sealed update, because a resend has no time bound on a loaded machine.
 
+**A second review,** by another model, found two more gaps. A client that never deleted a committed update gave 40 violations with the checker of 0.3.0,
+and none with this one; a final update in the outbox is now a failure. Continuous sites always trained the block that is never held, so no update was wholly held;
+they now leave it out in half of the rounds. It also built a correct history that the checker reports: a site masks again after a refusal that its killed client never recorded.
+No run has shown that, and an excuse would hide a lost outbox entry, so it stays.
+
 **Runs.** None showed a violation, on a machine with a load of 30 to 95.
 
 | Options | Seed | Faults, with nested ones | Updates |

@@ -15,6 +15,7 @@ from blockfed.testing.record import Recorder
     ("base", "detail"),
     [
         *((n, f"update {n} of site-0 was committed in version {n + 1}") for n in range(3)),
+        (0, "update 0 is in the outbox after its outcome"),
         (7, "unexpected update with base version 7"),
     ],
 )

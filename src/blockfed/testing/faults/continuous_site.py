@@ -22,6 +22,7 @@ from blockfed.testing.history.probe import (
 from blockfed.torch import join_continuously
 
 STEPS_PER_ROUND = 8
+PHASE_ROUND_COUNT = 3
 EXAMPLE_COUNTS = {STEP_MODALITY: 100, UNHELD_MODALITY: 100}
 EXIT_PROBABILITY = 0.06  # for each round's steps, as is the next one
 CRASH_PROBABILITY = 0.01
@@ -43,11 +44,12 @@ def train_continuously(recording: RecordingSite, is_stop_requested: Callable[[],
                 if first_index + STEPS_PER_ROUND > MAX_STEP_COUNT:
                     raise OverflowError(f"the run is longer than {MAX_STEP_COUNT} steps")
                 recording.recorder.append(Steps(actor=name, first_index=first_index))
+                # In half of the rounds, the update has only the block that can be held.
+                is_partial = first_index // (PHASE_ROUND_COUNT * STEPS_PER_ROUND) % 2
+                trained = parameters[:1] if is_partial else parameters
                 for index in range(first_index, first_index + STEPS_PER_ROUND):
                     optimizer.zero_grad()
-                    torch.autograd.backward(
-                        [parameter[row_index, index] for parameter in parameters]
-                    )
+                    torch.autograd.backward([parameter[row_index, index] for parameter in trained])
                     optimizer.step()
                     site.finish_step(example_count=100)
                     time.sleep(plan.round_seconds / STEPS_PER_ROUND)

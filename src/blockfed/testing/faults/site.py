@@ -232,7 +232,7 @@ class RecordingSite:
         )
 
     def _compare_final_updates(self, resumed: Submit | None) -> dict[int, Submission]:
-        """Record the outcome of each pending submission again, if its update already has one.
+        """Report each pending submission whose update has an outcome, and record that again.
 
         Returns the others by base version, and that of `resumed` in any case.
         """
@@ -247,6 +247,8 @@ class RecordingSite:
             ):
                 submissions[base] = submission
             else:
+                detail = f"update {update.sequence} is in the outbox after its outcome"
+                self.recorder.append(Failure(actor=self.name, detail=detail))
                 self.wait_for_outcome(update, submission)
         return submissions
 
