@@ -19,9 +19,9 @@ optimizers of `torch.optim` are undone, and the search runs once for each optimi
 
 An independent test, by a model, then found that a load hook subtracted each undone step from an average, until the update was negative. With such a hook, no step is undone.
 
-Compiled and hand-written steps are undone too, unless a search of the heap finds another kind of optimizer with the module's parameters.
+Undoing compiled and hand-written steps too was built and removed. An independent test, by a model, merged and zeroed an adapter several times after the limit: each
+undo restored the adapter beside its merged base, so five steps counted four times.
 
-**Still open.** With that hook or any other optimizer, an edit still sends the excess steps, with a warning. Undoing its steps diverges, as above, and the edit cannot be
-separated afterwards.
+**Still open.** With that hook, any other optimizer, or unobserved steps, an edit still sends the excess steps, with a warning.
 
 **Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Three older cases expected a step beyond the limit to count after an edit; they now expect it to be left out.

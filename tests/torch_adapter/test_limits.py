@@ -417,15 +417,6 @@ def train_step_by_hand(model, index):
     model.common.data[index] += 1
 
 
-def train_step_with_lbfgs(model, index):
-    def compute_loss():
-        model.zero_grad()
-        (loss := -model.common[index]).backward()
-        return loss
-
-    torch.optim.LBFGS([model.common], max_iter=1).step(compute_loss)
-
-
 UNKNOWN_OPTIMIZER = pytest.mark.xfail(strict=True, reason="undoing its steps may make it diverge")
 
 
@@ -434,8 +425,7 @@ UNKNOWN_OPTIMIZER = pytest.mark.xfail(strict=True, reason="undoing its steps may
     [
         train_unskippable_step,
         train_masters,
-        train_step_by_hand,
-        pytest.param(train_step_with_lbfgs, marks=UNKNOWN_OPTIMIZER),
+        pytest.param(train_step_by_hand, marks=UNKNOWN_OPTIMIZER),
     ],
 )
 def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(
@@ -460,7 +450,7 @@ def test_edit_that_lifts_the_limit_logs_a_warning(federation, set_limits, caplog
     model = StepModel()
     for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
         for index in range(3):
-            train_step_with_lbfgs(model, index)
+            train_step_by_hand(model, index)
             training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
         model.common.data[3] = 7
         training_round.submit(COUNTS)

@@ -25,10 +25,10 @@ PRIVATE_BLOCKS = """
 """
 
 
-def create_trainer(earlier_step_count):
+def create_trainer(earlier_step_count, momentum=0.9):
     """The distance between the modes grows with `earlier_step_count`."""
     model = create_model(weight=(16, 16), local=(16,))
-    optimizer = AdamWScheduleFree(model.parameters(), lr=STEP_SIZE)
+    optimizer = AdamWScheduleFree(model.parameters(), lr=STEP_SIZE, betas=(momentum, 0.999))
     model.local.grad = torch.ones(16)
     train_round(model, optimizer, earlier_step_count)
     return model, optimizer
@@ -40,9 +40,15 @@ def train_round(model, optimizer, step_count):
     optimizer.eval()
 
 
-@pytest.mark.parametrize("earlier_step_count", [20, 600])
-def test_held_rounds_equal_uninterrupted_training(tmp_path, caplog, earlier_step_count):
-    model, optimizer = create_trainer(earlier_step_count)
+LOW_MOMENTUM = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it exceeds MAX_SHARE")
+
+
+@pytest.mark.parametrize(
+    ("earlier_step_count", "momentum"),
+    [(20, 0.9), (600, 0.9), pytest.param(600, 0.6, marks=LOW_MOMENTUM)],
+)
+def test_held_rounds_equal_uninterrupted_training(tmp_path, caplog, earlier_step_count, momentum):
+    model, optimizer = create_trainer(earlier_step_count, momentum)
     with EditFederation(tmp_path, model, 2, PRIVATE_BLOCKS) as federation:
         for step_count, is_held in [(10, True), (0, True), (10, False)]:
             with enter_round(model, federation.site_directory) as training_round:
@@ -52,7 +58,9 @@ def test_held_rounds_equal_uninterrupted_training(tmp_path, caplog, earlier_step
                 federation.submit_peer_update()
             steps = federation.commit_steps()
 
-    start, end = (create_trainer(earlier_step_count + n)[0].weight.detach() for n in (0, 20))
+    start, end = (
+        create_trainer(earlier_step_count + n, momentum)[0].weight.detach() for n in (0, 20)
+    )
     assert torch.allclose(2 * steps["weight"], (end - start) / STEP_SIZE, atol=0.05)
     assert "uncounted training" not in caplog.text
 

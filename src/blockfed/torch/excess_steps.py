@@ -1,8 +1,8 @@
-"""Undoes each step beyond a limit that no optimizer skips, on one rank.
+"""Undoes each step beyond a limit that an optimizer of `torch.optim` cannot skip, on one rank.
 
 The program's edit after its last step then applies to the values at the limit. Afterwards, the two
-could not be separated. Optimizers from other packages are left alone: Prodigy's step size diverges
-if its steps have no effect. See journal/bug-steps-beyond-limit.md.
+could not be separated. Other optimizers are left alone: Prodigy's step size diverges if its steps
+have no effect. See journal/bug-steps-beyond-limit.md.
 """
 
 from collections.abc import Collection
@@ -27,7 +27,6 @@ class ExcessStepReverter:
 
     def save_values(self, paths: Collection[str]) -> None:
         """Call it when the parameters with `paths` reach their limit."""
-        self._tracker.add_unobserved_paths()
         values = {
             path: get_local_values(parameter)
             for path, parameter in self._model.named_parameters()

@@ -52,11 +52,6 @@ def is_builtin_optimizer(optimizer: Optimizer) -> bool:
     return type(optimizer).step.__module__.startswith("torch.optim.")
 
 
-def list_optimizers() -> list[Optimizer]:
-    """Return those that have started an eager step, or that `discover_optimizers` has found."""
-    return _registry.list_optimizers()
-
-
 def find_iterate(parameter: Tensor) -> Tensor | None:
     """Return the sequence `z` that a schedule-free optimizer averages for `parameter`."""
     states = (getattr(optimizer, "state", {}) for optimizer in _registry.list_optimizers())

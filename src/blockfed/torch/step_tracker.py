@@ -6,7 +6,7 @@ from torch import nn
 from torch.optim.optimizer import Optimizer
 
 from blockfed.torch.gradients import is_capturing_graph
-from blockfed.torch.optimizers import discover_optimizers, find_master_parameters, list_optimizers
+from blockfed.torch.optimizers import find_master_parameters
 from blockfed.torch.step_mask import can_skip_parameters, is_elementwise_optimizer
 from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
 
@@ -54,17 +54,6 @@ class StepTracker:
             else:
                 self.revertible_paths -= known_paths[ids]
         return known_paths[ids]
-
-    def add_unobserved_paths(self) -> None:
-        """Make compiled or hand-written steps revertible, if no optimizer's state forbids that."""
-        if self._model is None or self.step_count:
-            return
-        discover_optimizers()  # a compiled step calls no hook
-        optimizers = (x for x in list_optimizers() if not is_elementwise_optimizer(x))
-        excluded_ids = {id(value) for x in optimizers for value in list_parameters(x)}
-        paths = {id(x): path for path, x in self._model.named_parameters() if x.requires_grad}
-        if excluded_ids.isdisjoint(paths):
-            self.revertible_paths.update(paths.values())
 
     def record_step_start(self, optimizer: Optimizer) -> None:
         self.list_paths(optimizer)  # master weights match the module only before a step
