@@ -48,6 +48,12 @@ An independent test, by a model, then found that it refused early stopping under
 that for states that are many steps apart. The rule now skips values within the range since the load, and states that are nearly a scaling of the loaded values
 (`test_checkpoint_of_the_round_is_not_stale_in_rows_that_only_decay`).
 
+**A randomized comparison** with the code before that rule ran 946 programs of 7 rounds without a cluster: early stopping, averages, weight decay, unused rows, two optimizers, bfloat16 and
+in-place constraints. None raised only with the rule, and none without a constraint raised at all. Runs of 200 to 300 steps in each round reproduced the early-stopping error in 1 of 38 seeds before its fix, and in none after it.
+
+It also showed an open bug, which 0.3.0 has too. A normalization or centering still raises in two cases (`test_normalization_beside_a_checkpoint_or_unused_rows_is_not_stale`). By reading: in rows without a gradient, the earlier
+state is itself such an edit of the version, so the test is inconclusive; and a restore of the round's own checkpoint counts as another edit, which cancels the exemption. No fix was tried: each would also exempt some stale checkpoints.
+
 **What remains is undecidable.** Take any earlier checkpoint C, and a constraint set whose nearest point to the loaded version is C.
 A program that restores C and one that projects onto that set write the same values at the same time, and may continue with the same
 edits. The check must answer both alike. For a single tensor, it raises if at most one such edit follows, and accepts otherwise.

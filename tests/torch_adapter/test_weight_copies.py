@@ -493,6 +493,28 @@ def test_checkpoint_of_the_round_is_not_stale_in_rows_that_only_decay():
     site.verify()
 
 
+@pytest.mark.xfail(raises=StaleWeightsError, strict=True, reason="the constraint is not recognized")
+@pytest.mark.parametrize(("row_count", "restores_checkpoint"), [(16, True), (1, False)])
+def test_normalization_beside_a_checkpoint_or_unused_rows_is_not_stale(
+    row_count, restores_checkpoint
+):
+    torch.manual_seed(0)
+    site = Site(False, nn.Sequential(nn.Linear(16, 16)))
+    optimizer = torch.optim.AdamW(site.model.parameters())
+    weight, version = site.model[0].weight, site.copy_state()
+    for _ in range(3):
+        site.load_state(version)
+        checkpoints = []
+        for _ in range(4):
+            site.train(optimizer, 1, lambda: site.model(site.inputs)[:, :row_count].square().mean())
+            weight.data.copy_(CONSTRAINTS["normalize_rows"](weight.data))
+            checkpoints.append(weight.detach().clone())
+        if restores_checkpoint:
+            weight.data.copy_(checkpoints[1])
+        site.verify()
+        version = {name: (x + version[name]) / 2 for name, x in site.copy_state().items()}
+
+
 SINGLE_PROJECTION = pytest.mark.xfail(
     raises=StaleWeightsError, strict=True, reason="a checkpoint can have the same values"
 )
