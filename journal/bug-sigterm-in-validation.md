@@ -52,3 +52,5 @@ removed sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms. On an idl
 
 **Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit`, `test_sigterm_keeps_only_a_permanent_merge`, `test_sigterm_undoes_the_swap_of_an_average`
 and `test_sigterm_before_submit_keeps_the_restored_epoch`.
+
+**Unusual layouts.** An independent test, by a model, found that the backup raised for conjugate tensors and strided tensors of one element. Tests: `test_tensor_layouts.py`.

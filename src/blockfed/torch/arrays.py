@@ -38,8 +38,10 @@ def synchronize_devices(tensors: Iterable[torch.Tensor]) -> None:
 
 def compute_checksum(tensor: torch.Tensor) -> torch.Tensor:
     """An integer sum is the same on every device."""
-    dtype = INTEGER_DTYPES.get(tensor.itemsize, torch.int64)
-    return tensor.detach().view(dtype).sum(dtype=dtype)
+    values = tensor.detach().resolve_conj().resolve_neg()
+    values = torch.view_as_real(values) if values.is_complex() else values
+    dtype = INTEGER_DTYPES[values.itemsize]
+    return values.view(dtype).sum(dtype=dtype)
 
 
 def get_dtype_name(dtype: torch.dtype) -> str:

@@ -24,6 +24,8 @@ class AxisSampler:
         self._indexes: dict[str, list[_Index]] = {}
         self._lengths: list[int] = []  # of each tensor's part of a sample
         for name, tensor in tensors.items():
+            if torch.nn.parameter.is_lazy(tensor):
+                continue
             values = get_local_values(get_trained_tensor(tensor))  # the first shard, under FSDP2
             is_dense = type(values) is Tensor and values.layout == torch.strided
             if is_dense and not values.is_meta and values.numel() and values.itemsize > 1:

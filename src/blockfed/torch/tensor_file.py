@@ -30,7 +30,7 @@ class TensorFile(Mapping[str, Tensor]):
         for name, tensor in tensors.items():
             self._size = self._file.seek(self._size + -self._size % mmap.ALLOCATIONGRANULARITY)
             self._entries[name] = self._size, tensor.dtype, tensor.shape
-            values = tensor.detach()
+            values = tensor.detach().resolve_conj().resolve_neg()
             if not (values.is_cpu and values.is_contiguous()):
                 values = buffer[: tensor.nbytes].view(tensor.dtype).view(tensor.shape).copy_(values)
             content = _view_bytes(values)
@@ -66,4 +66,5 @@ class TensorFile(Mapping[str, Tensor]):
 
 
 def _view_bytes(values: Tensor) -> memoryview:
-    return values.view(-1).view(torch.uint8).numpy().data
+    """`values` is contiguous, which permits any stride if it has one element."""
+    return values.as_strided((values.numel(),), (1,)).view(torch.uint8).numpy().data
