@@ -7,3 +7,6 @@
 **Fix.** A `SystemExit` that interrupts the closing of the generator leaves the signal pending, so it is raised again after the save, as after a shorter one.
 
 **Test.** `test_sigterm_during_break_ends_the_process`.
+
+**Regression.** An independent test, by a model, suspected that the first fix also killed the process in an explicit `close()`, where the exception does propagate, so
+`finally` clauses did not run. The signal is now raised from `sys.unraisablehook`, only if Python has ignored that exception. Test: `test_sigterm_during_close_runs_finally_clauses`.

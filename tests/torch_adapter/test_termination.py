@@ -1,5 +1,6 @@
 """Jobs in their own processes, which signals and exceptions end."""
 
+import contextlib
 import multiprocessing
 import os
 import signal
@@ -121,8 +122,8 @@ def test_next_job_continues_a_terminated_round(federation, start_process, has_ch
     assert update.step_count == 3
 
 
-def terminate_slow_break(site_directory):
-    """SIGTERM arrives in the save that follows `break`, and its timeout expires there."""
+def terminate_next_save():
+    """SIGTERM arrives in the save at the loop's end, and its timeout expires there."""
     save_state = SiteSession.save_after_interruption
 
     def save_slowly(session):
@@ -131,6 +132,10 @@ def terminate_slow_break(site_directory):
         save_state(session)
 
     SiteSession.save_after_interruption = save_slowly
+
+
+def terminate_slow_break(site_directory):
+    terminate_next_save()
     for training_round in join_federation(model := StepModel(), site_directory):
         train_step(model, 0)
         training_round.submit(COUNTS)
@@ -142,6 +147,24 @@ def test_sigterm_during_break_ends_the_process(federation, start_process):
 
     assert wait_for_exit_code(process) == -signal.SIGTERM
     assert (site_directory / "progress.safetensors").exists()
+
+
+def terminate_slow_close(site_directory):
+    terminate_next_save()
+    try:
+        with contextlib.closing(join_federation(model := StepModel(), site_directory)) as rounds:
+            training_round = next(rounds)
+            train_step(model, 0)
+            training_round.submit(COUNTS)
+    finally:
+        (site_directory / "finalized").touch()
+
+
+def test_sigterm_during_close_runs_finally_clauses(federation, start_process):
+    process = start_process(terminate_slow_close, site_directory := federation.enroll_site())
+
+    assert wait_for_exit_code(process) == EXIT_STATUS
+    assert (site_directory / "finalized").exists()
 
 
 def terminate_evaluation(site_directory, version_number):

@@ -5,6 +5,7 @@ import functools
 import logging
 import os
 import signal
+import sys
 import threading
 import traceback
 from collections.abc import Callable, Iterator
@@ -67,8 +68,8 @@ class Termination:
         try:
             yield
         except SystemExit as error:
-            # After `break`, Python ignores an exception from the loop's generator.
-            self._has_raised &= not _is_closing_generator(error)
+            if self.is_exit_due and isinstance(error.__context__, GeneratorExit):
+                _terminate_if_ignored(error)
             raise
         finally:
             with contextlib.suppress(ValueError):  # after a fork
@@ -178,8 +179,16 @@ def defer_interrupt() -> Iterator[Callable[[], bool]]:
             raise KeyboardInterrupt
 
 
-def _is_closing_generator(error: BaseException) -> bool:
-    return isinstance(error.__context__, GeneratorExit)
+def _terminate_if_ignored(error: SystemExit) -> None:
+    """Python ignores `error` if it finalizes a generator after `break`, but not in `close()`."""
+    previous_hook = sys.unraisablehook
+
+    def handle_ignored_error(arguments: Any) -> None:
+        if arguments.exc_value is error:
+            signal.raise_signal(signal.SIGTERM)
+        previous_hook(arguments)
+
+    sys.unraisablehook = handle_ignored_error
 
 
 def _is_main_thread() -> bool:
