@@ -22,6 +22,10 @@ An independent test, by a model, then found that a load hook subtracted each und
 Undoing compiled and hand-written steps too was built and removed. An independent test, by a model, merged and zeroed an adapter several times after the limit: each
 undo restored the adapter beside its merged base, so five steps counted four times.
 
+The undo for master weights had the same fault. If a frozen parameter changes between `finish_step` and the next step, the edited values now replace those at the limit.
+If it changes before `finish_step`, that happens only if a limited parameter is zero or back at the round's start, because a teacher's update changes a frozen parameter
+too. That one excess step then counts. A merge before `finish_step` that resets every factor to new nonzero values is not recognized. Tests: `test_excess_steps.py`.
+
 **Still open.** With that hook, any other optimizer, or unobserved steps, an edit still sends the excess steps, with a warning.
 
 **Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Three older cases expected a step beyond the limit to count after an edit; they now expect it to be left out.
