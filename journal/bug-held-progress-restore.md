@@ -61,3 +61,7 @@ The tests are `test_reloaded_head_keeps_its_held_progress` and `test_adapter_of_
 
 **Still open.** A reload beside another edit has the values of a merge. On several ranks, a reload after an optimizer's first two steps is seen only by the
 first rank. A collective in every step would block ranks with uneven inputs, and shards would not agree by value. Neither was built.
+
+**False warnings.** An independent test, by a model, found that a reset of some rows after each step logged lost progress at each step, if those rows covered the sample.
+The whole tensor is now compared first; where several ranks prevent that, a tensor is reported once in a round. The sampler also raised for lazy parameters, which it now skips.
+Test: `test_reset_of_some_rows_after_each_step_logs_no_lost_progress`.

@@ -310,6 +310,19 @@ def test_reloaded_head_keeps_its_held_progress_beside_an_edit(tmp_path):
     assert run_two_rounds(tmp_path, model, train_round)["head"] == 8
 
 
+def test_reset_of_some_rows_after_each_step_logs_no_lost_progress(tmp_path, caplog):
+    def train_round(_is_held):
+        start = model.table.detach().clone()
+        for _ in range(4):
+            take_module_steps(model, optimizers, 1)
+            model.table.data[4:], model.table.data[:, 8] = start[4:], start[:, 8]
+
+    optimizers = [torch.optim.SGD((model := create_model(table=(16, 16))).parameters(), STEP_SIZE)]
+
+    assert run_two_rounds(tmp_path, model, train_round) == {"table": round(8 * 4 * 15 / 256, 1)}
+    assert "not added again" not in caplog.text
+
+
 @pytest.mark.parametrize("is_adapter_zero", [False, True])
 def test_adapter_of_a_trained_base_counts_once(tmp_path, caplog, is_adapter_zero):
     """After the merge, the adapter returns to the version twice."""

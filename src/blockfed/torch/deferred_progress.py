@@ -27,7 +27,7 @@ from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
 from blockfed.torch.host_copy import get_trained_tensor
-from blockfed.torch.mode_switch import remove_mode_switch
+from blockfed.torch.mode_switch import ModeSwitchFilter
 from blockfed.torch.reload_log import ReloadLog
 from blockfed.torch.resume import Resumption
 from blockfed.torch.session import SiteSession
@@ -125,6 +125,7 @@ class DeferredProgress:
         self._paths = {name: paths.get(id(parameters[name]), name) for name in self._values}
         self._blocks = {name: binding.schema.tensors[name].block for name in self._values}
         self._restored_names: set[str] = set()
+        self._logged_names: set[str] = set()  # as reset
         self._edit_digests: dict[str, bytes] = {}  # if edited before their restore
         self._frozen_digests: dict[str, bytes] = {}  # if edited before the first restore
         self._probes: dict[str, _Probe] = {}  # by block
@@ -169,8 +170,11 @@ class DeferredProgress:
         self._mark_reloaded_names(live)
         frozen_names = self._list_frozen_names(live, frozenset(paths))
         names = [name for name in live if self._paths[name] in paths or name in frozen_names]
+        remove_switch = ModeSwitchFilter().remove_switch
         for new_names in self._group_due_names(names, live).values():
-            edited = {name: remove_mode_switch(live[name], self._base[name]) for name in new_names}
+            edited = {
+                x: remove_switch(live[x], self._base[x], self._paths[x] in paths) for x in new_names
+            }
             if self._has_repeated_progress(new_names, edited):
                 self._restored_names.update(new_names)
                 results |= self._merge_repeated_progress(new_names, live, edited)
@@ -193,9 +197,10 @@ class DeferredProgress:
             self._reloads.record_edits()
         self._mark_reloaded_names(live)
         names = [name for name in live if blocks is None or self._blocks[name] in blocks]
+        remove_switch = ModeSwitchFilter().remove_switch
         for block, new_names in self._group_due_names(names, live).items():
             edited = {  # in 16 bits, unobserved steps may be as small as the switch's rounding
-                x: remove_mode_switch(live[x], self._base[x]) if live[x].itemsize > 2 else live[x]
+                x: remove_switch(live[x], self._base[x]) if live[x].itemsize > 2 else live[x]
                 for x in new_names
             }
             changed_names = [name for name in new_names if self._has_changed(name, edited[name])]
@@ -274,9 +279,15 @@ class DeferredProgress:
 
         Constant tensors alone may be an adapter whose base is outside the module.
         """
-        if not self._reloads or self._reloads.has_other_edits:
+        if not self._reloads:
             return
-        names = [x for x in self._list_reset_names() if self._is_reset(x, live[x])]
+        sampled_names = self._list_reset_names()  # a reset of some rows may cover a whole sample
+        names = [name for name in sampled_names if self._is_reset(name, live[name])]
+        self._reloads.reset_paths -= {
+            self._loaded_paths[x] for x in sampled_names if x not in names
+        }
+        if self._reloads.has_other_edits:
+            return
         if any((live[name] != live[name].flatten()[0]).any() for name in names):
             blocks = {self._blocks[name] for name in names}
             if not any(self._has_changed_base(block, names) for block in blocks):
@@ -286,7 +297,9 @@ class DeferredProgress:
         """Call it once `names` have had their chance of a restore."""
         if not self._reloads:
             return
-        if reset_names := self._restored_names.intersection(self._list_reset_names(), names):
+        reset_names = self._restored_names.intersection(self._list_reset_names(), names)
+        if reset_names - self._logged_names:
+            self._logged_names |= reset_names
             logger.warning(
                 "the program reset %s to the round's start, and their uncounted training is not "
                 "added again, because another parameter may have received it, or because several "

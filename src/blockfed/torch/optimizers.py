@@ -36,6 +36,12 @@ class WeightCopy(NamedTuple):
         return elements.reshape(self.values.shape).to(self.values.device)
 
 
+class IterateMode(NamedTuple):
+    momentum: float
+    is_training: bool
+    is_wrapped: bool  # by a ScheduleFreeWrapper
+
+
 def discover_optimizers() -> None:
     """Register the optimizers that have not taken a step yet. This traverses the heap."""
     classes: list[type] = [Optimizer]
@@ -60,6 +66,28 @@ def find_iterate(parameter: Tensor) -> Tensor | None:
     )
 
 
+def find_iterate_modes() -> dict[int, IterateMode]:
+    """Return, by its ID, the mode of each parameter for which an optimizer has an iterate."""
+    modes: dict[int, IterateMode] = {}
+    for optimizer in _registry.list_optimizers():
+        states = getattr(optimizer, "state", {})
+        # The reference implementations store `x` too, and switch by a copy.
+        ids = {
+            id(key)
+            for key, x in list(states.items())
+            if isinstance(x, dict) and "z" in x and "x" not in x
+        }
+        has_wrapper = ids and "train_mode" not in optimizer.param_groups[0]
+        wrappers = _find_wrappers(optimizer) if has_wrapper else []
+        for group in optimizer.param_groups if ids else ():
+            options = vars(wrappers[0]) if wrappers else group
+            momentum = options["betas"][0] if "betas" in options else options.get("momentum")
+            if momentum and "train_mode" in options:
+                mode = IterateMode(float(momentum), options["train_mode"], bool(wrappers))
+                modes = dict.fromkeys(ids.intersection(map(id, group["params"])), mode) | modes
+    return modes
+
+
 def find_mode_switches(model: nn.Module) -> list[Any]:
     """Return the schedule-free optimizers of `model`, whose `train` and `eval` move its weights."""
     switches: list[Any] = []
@@ -69,11 +97,16 @@ def find_mode_switches(model: nn.Module) -> list[Any]:
             continue
         if "train_mode" in optimizer.param_groups[0]:
             switches.append(optimizer)
-        else:  # ScheduleFreeWrapper, which is no Optimizer
-            owners = gc.get_referrers(optimizer)
-            owners += gc.get_referrers(*(x for x in owners if isinstance(x, dict)))
-            switches += [x for x in owners if "train_mode" in getattr(x, "__dict__", ())]
+        else:
+            switches += _find_wrappers(optimizer)
     return switches
+
+
+def _find_wrappers(optimizer: Optimizer) -> list[Any]:
+    """A ScheduleFreeWrapper is no Optimizer. This traverses the heap."""
+    owners = gc.get_referrers(optimizer)
+    owners += gc.get_referrers(*(x for x in owners if isinstance(x, dict)))
+    return [x for x in owners if "train_mode" in getattr(x, "__dict__", ())]
 
 
 def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterator[WeightCopy]:
