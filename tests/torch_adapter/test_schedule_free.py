@@ -5,10 +5,12 @@ import sys
 
 import pytest
 import torch
+import transformers
 from safetensors.torch import load_file
-from schedulefree import AdamWScheduleFree
+from schedulefree import AdamWScheduleFree, ScheduleFreeWrapper
 
 from blockfed.torch import join_continuously
+from blockfed.torch.hugging_face import FederationCallback
 from tests.torch_adapter.step_model import TIMEOUT
 from tests.torch_adapter.test_program_edits import (
     COUNTS,
@@ -25,10 +27,12 @@ PRIVATE_BLOCKS = """
 """
 
 
-def create_trainer(earlier_step_count, momentum=0.9):
+def create_trainer(earlier_step_count, momentum=0.9, is_wrapped=False):
     """The distance between the modes grows with `earlier_step_count`."""
     model = create_model(weight=(16, 16), local=(16,))
     optimizer = AdamWScheduleFree(model.parameters(), lr=STEP_SIZE, betas=(momentum, 0.999))
+    if is_wrapped:
+        optimizer = ScheduleFreeWrapper(torch.optim.SGD(model.parameters(), STEP_SIZE), 0, momentum)
     model.local.grad = torch.ones(16)
     train_round(model, optimizer, earlier_step_count)
     return model, optimizer
@@ -40,15 +44,14 @@ def train_round(model, optimizer, step_count):
     optimizer.eval()
 
 
-LOW_MOMENTUM = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it exceeds MAX_SHARE")
-
-
 @pytest.mark.parametrize(
-    ("earlier_step_count", "momentum"),
-    [(20, 0.9), (600, 0.9), pytest.param(600, 0.6, marks=LOW_MOMENTUM)],
+    ("earlier_step_count", "momentum"), [(20, 0.9), (600, 0.9), (600, 0.6), (600, 0.3)]
 )
-def test_held_rounds_equal_uninterrupted_training(tmp_path, caplog, earlier_step_count, momentum):
-    model, optimizer = create_trainer(earlier_step_count, momentum)
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_held_rounds_equal_uninterrupted_training(
+    tmp_path, caplog, earlier_step_count, momentum, is_wrapped
+):
+    model, optimizer = create_trainer(earlier_step_count, momentum, is_wrapped)
     with EditFederation(tmp_path, model, 2, PRIVATE_BLOCKS) as federation:
         for step_count, is_held in [(10, True), (0, True), (10, False)]:
             with enter_round(model, federation.site_directory) as training_round:
@@ -59,7 +62,8 @@ def test_held_rounds_equal_uninterrupted_training(tmp_path, caplog, earlier_step
             steps = federation.commit_steps()
 
     start, end = (
-        create_trainer(earlier_step_count + n, momentum)[0].weight.detach() for n in (0, 20)
+        create_trainer(earlier_step_count + n, momentum, is_wrapped)[0].weight.detach()
+        for n in (0, 20)
     )
     assert torch.allclose(2 * steps["weight"], (end - start) / STEP_SIZE, atol=0.05)
     assert "uncounted training" not in caplog.text
@@ -102,3 +106,80 @@ def test_replaced_optimizer_stays_in_evaluation_mode(tmp_path):
             expected_steps = (model.weight.detach() - start) / STEP_SIZE
 
         assert torch.allclose(federation.commit_steps()["weight"], expected_steps, atol=0.01)
+
+
+class ConstantGradientModel(torch.nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.weight = create_model(weight=(16, 16)).weight
+        self.local = torch.nn.Parameter(self.weight.detach().clone())
+
+    def forward(self, inputs, labels):
+        return {"loss": -(self.weight + self.local).sum(), "logits": inputs}
+
+
+def run_trainer(model, output_directory, step_count, callbacks, is_resumed=False):
+    """The last step is followed by an evaluation and a checkpoint in evaluation mode."""
+    arguments = transformers.TrainingArguments(
+        output_directory,
+        use_cpu=True,
+        max_steps=step_count,
+        optim="schedule_free_adamw",
+        lr_scheduler_type="constant",
+        learning_rate=STEP_SIZE,
+        eval_strategy="steps",
+        eval_steps=50,
+        save_steps=50,
+        disable_tqdm=True,
+    )
+    rows = [{"inputs": torch.ones(1), "labels": 0}] * 8
+    trainer = transformers.Trainer(
+        model, arguments, train_dataset=rows, eval_dataset=rows, callbacks=callbacks
+    )
+    trainer.train(resume_from_checkpoint=is_resumed)
+    return trainer
+
+
+def test_trainer_jobs_that_end_with_an_evaluation_equal_one_run(tmp_path):
+    with EditFederation(tmp_path, ConstantGradientModel(), 1, PRIVATE_BLOCKS) as federation:
+        for step_count in (100, 150):
+            callbacks = [FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)]
+            model = ConstantGradientModel()
+            run_trainer(model, tmp_path / "output", step_count, callbacks, step_count > 100)
+            steps = federation.commit_steps()
+
+    start = (reference := ConstantGradientModel()).weight.detach().clone()
+    trainer = run_trainer(reference, tmp_path / "reference", 150, [])
+    assert torch.allclose(model.weight, reference.weight, atol=1e-5)
+    assert torch.allclose(model.local, reference.local, atol=1e-5)
+    trainer.optimizer.train()
+    assert torch.allclose(steps["weight"], (reference.weight - start) / STEP_SIZE, atol=0.05)
+
+
+class PruningCallback(transformers.TrainerCallback):
+    def on_train_end(self, *_, model, **__):
+        model.weight.data[0] = 0
+
+
+def test_trainer_sends_an_edit_after_its_last_evaluation_unchanged(tmp_path):
+    start = (model := ConstantGradientModel()).weight.detach().clone()
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        callback = FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)
+        run_trainer(model, tmp_path / "output", 50, [PruningCallback(), callback])
+
+        assert torch.allclose(federation.commit_steps()["weight"][0], -start[0] / STEP_SIZE)
+
+
+def test_wrapper_with_a_low_momentum_is_not_stale(tmp_path):
+    model = create_model(weight=(40, 32))
+    base_optimizer = torch.optim.SGD(model.parameters(), STEP_SIZE)
+    optimizer = ScheduleFreeWrapper(base_optimizer, weight_decay_at_y=0.01, momentum=0.5)
+    with EditFederation(tmp_path, model, 2) as federation:
+        for _ in range(3):
+            with enter_round(model, federation.site_directory) as training_round:
+                train_round(model, optimizer, 10)
+                assert training_round.submit(COUNTS)
+            federation.submit_peer_update()
+            steps = federation.commit_steps()
+
+    assert 2 * steps["weight"].mean() == pytest.approx(15.5, abs=0.05)  # the mean of 30 iterates
