@@ -9,7 +9,7 @@ grows over all rounds.
 | A Hugging Face run that ended with an evaluation raised `StaleWeightsError`. A smaller distance was sent as a backward step. | Loads happened in training mode, and the exit read the weights in evaluation mode. | The callback puts the trainer's own optimizer into training mode before the first load and before the exit, unless the weights were edited since the evaluation. Open in other loops. |
 | With a momentum of 0.6, 55% of the training was committed. | Only shares up to 0.3 passed for a switch. | A larger share passes if the optimizer's `train_mode` and momentum imply it. |
 | With `ScheduleFreeWrapper`, 36% was committed when 3 of 6 rounds were held. 0.3.0 was exact. | During its base optimizer's step, the parameter holds the iterate, and `z` holds the average. | The weights of both modes are computed from those two, and the nearer is compared with the version. |
-| With that wrapper and a momentum of 0.5, `submit` raised a false `StaleWeightsError`, in 0.3.0 too. | Its writes around the base optimizer's step counted as edits between gradient steps. | Such a step counts like that of any other schedule-free optimizer. |
+| With that wrapper and a momentum of 0.5, `submit` raised a false `StaleWeightsError`, in 0.3.0 too. | Its writes around the base optimizer's step counted as edits between gradient steps. | A block is sampled after the backward pass instead. |
 
 A fix entered training mode for snapshots, merges and the exit, and was undone. An independent test, by a model, showed that each job that resumed a checkpoint in
 evaluation mode then sent the lead again: 55 units for 5. After Lightning's restore of a validation, it also undid `eval()` twice. The first load would need the switch

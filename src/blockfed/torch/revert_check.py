@@ -141,13 +141,14 @@ class RevertCheck:
             else:
                 self._tensor_check.take_sample(follows_step=is_finished)
         has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
-        # ScheduleFreeWrapper writes the parameters before and after its base optimizer's step.
-        is_wrapped = is_builtin_optimizer(optimizer) and "z" in next(
-            iter(optimizer.state.values()), ()
-        )
-        is_gradient_step = is_builtin_optimizer(optimizer) and not (has_hooks or is_wrapped)
+        is_gradient_step = is_builtin_optimizer(optimizer) and not has_hooks
+        # In the step of a ScheduleFreeWrapper's base optimizer, the parameters hold the iterate.
+        states = optimizer.state.values() if is_builtin_optimizer(optimizer) else ()
+        is_wrapped = "z" in next(iter(states), ())
         for sampler in self._samplers.values():
-            if not parameter_ids.isdisjoint(map(id, sampler.tensors.values())):
+            if is_wrapped:
+                sampler.follows_gradient_step = False
+            elif not parameter_ids.isdisjoint(map(id, sampler.tensors.values())):
                 sampler.record_step(is_gradient_step and is_finished)
                 sampler.follows_gradient_step = is_gradient_step and is_finished
                 sampler.is_in_gradient_step = isinstance(optimizer, LBFGS) and not is_finished
