@@ -473,6 +473,8 @@ def test_update_with_the_old_capacity_is_refused_if_it_misses_its_round():
     assert run_update_with_the_old_capacity().refusal_reason == "invalid_envelope"
 
 
-@pytest.mark.xfail(strict=True, reason="a round has one scale, and no server can mask again")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a round has one scale, and no server can mask again"
+)
 def test_registration_does_not_refuse_an_update_that_is_not_accepted_yet():
     assert run_update_with_the_old_capacity().refusal_reason is None

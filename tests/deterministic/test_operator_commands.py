@@ -48,8 +48,11 @@ def run_until_checked(scenario, **options):
         await scenario(simulation)
         raise ScenarioFinishedError
 
-    with pytest.raises(pytest.fail.Exception, match=r"\.ScenarioFinishedError\s*$"):
+    with pytest.raises(pytest.fail.Exception) as failure:
         run_scenario(run_and_stop, **options)
+    # `match=` would raise an AssertionError, which an xfail mark may expect for another reason.
+    if not str(failure.value).rstrip().endswith(".ScenarioFinishedError"):
+        raise failure.value
 
 
 @parametrize_steps

@@ -462,6 +462,7 @@ LARGE_MODEL_MARK = pytest.mark.xfail(
 def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
     if is_large:  # as if the model took minutes to copy
         monkeypatch.setattr(persistence, "MIN_COMMAND_BYTES_PER_SECOND", 1)
+    wait_seconds = []
 
     async def scenario(simulation):
         await simulation.wait_for_progress()
@@ -476,7 +477,7 @@ def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
 
         await assert_sites_persist(simulation)
 
-        assert simulation.scheduler.now - started_at < 4
+        wait_seconds.append(simulation.scheduler.now - started_at)
         await asyncio.sleep(20)
         assert len(context.persisted.list_unchecked_updates()) == len(SITES)
         simulation.cluster.fabric.blocked_until.clear()
@@ -485,6 +486,8 @@ def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
         )
 
     run_until_checked(scenario, worker_count=2)
+
+    assert wait_seconds[0] < 4
 
 
 def test_leader_forgets_the_drop_of_an_update_that_is_declared_again():
