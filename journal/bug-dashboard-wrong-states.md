@@ -4,7 +4,7 @@ Found by an independent test of the dashboard in a browser, by a model. Each row
 
 | Symptom | Cause | Fix |
 |---|---|---|
-| A rollback or an extension cleared a hold and its alert. | Such a version's ledger has no block health. | It stores `earlier_holds`, from feature level 3. Copying the health into `blocks` would list a rollback as a round that held blocks. |
+| A rollback, an extension, a restore or `accept-loss` cleared a hold and its alert. | Such a version's ledger has no block health. | It stores `earlier_holds`, from feature level 3. Copying the health into `blocks` would list a rollback as a round that held blocks. |
 | Sites that sent only buffers counted toward K, and none was missing. | The count ignored `buffer_only_blocks`. | The parameters' contributors are shown, if there are any, and the others have omitted the block. |
 | After an extension or an unfreeze, every site had "omitted" the block. | The newest update was compared with today's blocks. | Only a block that its base offered counts. |
 | A new leader showed the earlier of two refusals. | etcd lists them by update ID. | Each stores its index in the round, from feature level 3. |

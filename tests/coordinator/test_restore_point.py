@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from blockfed.model.ledger import Action, Ledger
+from blockfed.model.ledger import Action, BlockHealth, HoldReason, Ledger, NormDrift, Quantity
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import Snapshot
@@ -21,10 +21,35 @@ def test_restored_version_applies_a_pending_change_of_the_optimizer():
         created_at=0, actor="", command="config set", arguments={RESET_ARGUMENT: ["changed"]}
     )
 
-    blocks = build_successor(parent, 0, [action]).manifest.blocks
+    blocks = build_successor(parent, 0, [action], 3).manifest.blocks
 
     assert blocks["changed"].chunks == (StoredChunk(digest=chunk.digest),)
     assert blocks["other"].chunks == (chunk,)
+
+
+@pytest.mark.parametrize("feature_level", [2, 3])
+def test_restored_version_keeps_the_cumulative_fields_of_the_ledger(feature_level):
+    samples, counts = {"trunk": {"site": 1.0}}, {"trunk": {"site": 1}}
+    cumulative_fields = {
+        "action_count": 2,
+        "previous_action_version": 0,
+        "last_counted_bases": {"site": 0},
+        "latest_norms": samples,
+        "latest_samples": {Quantity.EXAMPLE_COUNT: samples},
+        "sample_bases": counts,
+        "old_sample_round_counts": counts,
+        "norm_drifts": {"trunk": NormDrift(factor=0.05)},
+    }
+    holds = {"trunk": BlockHealth(hold_reason=HoldReason.TOO_FEW_EXAMPLES, consecutive_holds=4)}
+    parent_ledger = Ledger(blocks=holds | {"head": BlockHealth()}, **cumulative_fields)
+    parent = VersionRecord.build(None, "0" * 64, {}, parent_ledger, 0)
+
+    record = build_successor(build_successor(parent, 0, [], feature_level), 0, [], feature_level)
+
+    assert {name: getattr(record.ledger, name) for name in cumulative_fields} == cumulative_fields
+    assert record.ledger.earlier_holds == (holds if feature_level == 3 else {})
+    other_fields = {"updates", "blocks", "earlier_holds", "metrics", "evaluations", "actions"}
+    assert Ledger.model_fields.keys() == cumulative_fields.keys() | other_fields
 
 
 def test_different_restore_points_are_refused_by_name():

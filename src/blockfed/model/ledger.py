@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from functools import cached_property
-from typing import Annotated, NamedTuple
+from typing import Annotated, NamedTuple, Self
 
 from pydantic import JsonValue
 
@@ -135,6 +135,22 @@ class Ledger(Record):
     @property
     def last_round_health(self) -> dict[str, BlockHealth]:
         return self.blocks or self.earlier_holds
+
+    def build_successor(self, *, keep_holds: bool) -> Self:
+        """Return the guard's state and the counted bases, from which every next ledger starts.
+
+        `keep_holds` is for a version that no round produces, and needs feature level 3.
+        """
+        health = self.last_round_health if keep_holds else {}
+        return type(self)(
+            earlier_holds={name: block for name, block in health.items() if block.hold_reason},
+            last_counted_bases=self.last_counted_bases,
+            latest_norms=self.latest_norms,
+            latest_samples=self.latest_samples,
+            sample_bases=self.sample_bases,
+            old_sample_round_counts=self.old_sample_round_counts,
+            norm_drifts=self.norm_drifts,
+        )
 
     @cached_property
     def updates_by_site(self) -> dict[str, AcceptedUpdate]:

@@ -98,17 +98,7 @@ async def build_version_without_updates(
     rollback_of: int | None = None,
 ) -> VersionRecord:
     parent = context.state_store.round.parent
-    health = parent.ledger.last_round_health
-    holds = {name: block for name, block in health.items() if block.hold_reason}
-    ledger = Ledger(
-        earlier_holds=holds if context.state_store.state.feature_level >= 3 else {},
-        last_counted_bases=parent.ledger.last_counted_bases,
-        latest_norms=parent.ledger.latest_norms,
-        latest_samples=parent.ledger.latest_samples,
-        sample_bases=parent.ledger.sample_bases,
-        old_sample_round_counts=parent.ledger.old_sample_round_counts,
-        norm_drifts=parent.ledger.norm_drifts,
-    )
+    ledger = parent.ledger.build_successor(keep_holds=context.state_store.state.feature_level >= 3)
     entries = clear_optimizer_state(entries, list_reset_blocks(context.state_store.actions))
     return await _build_record(context, entries, ledger, layout, rollback_of)
 

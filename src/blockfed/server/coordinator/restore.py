@@ -4,7 +4,7 @@ import time
 from collections.abc import Iterable, Sequence
 
 from blockfed.model.evaluation import Evaluations
-from blockfed.model.ledger import Action, Ledger
+from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_RESTORE_POINT
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -77,17 +77,15 @@ def build_successor(
     parent: VersionRecord,
     restored_number: int,
     actions: Sequence[Action],
+    feature_level: int,
     evaluations: Evaluations | None = None,
 ) -> VersionRecord:
     """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
     manifest = parent.manifest
     blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
     blocks = clear_optimizer_state(blocks, list_reset_blocks(actions))
-    ledger = Ledger(
-        evaluations=evaluations or parent.ledger.evaluations.build_successor(manifest.number + 1),
-        last_counted_bases=parent.ledger.last_counted_bases,
-        latest_norms=parent.ledger.latest_norms,
-        latest_samples=parent.ledger.latest_samples,
+    ledger = parent.ledger.build_successor(keep_holds=feature_level >= 3).replace(
+        evaluations=evaluations or parent.ledger.evaluations.build_successor(manifest.number + 1)
     )
     ledger = append_actions(ledger, parent, actions)
     return VersionRecord.build(

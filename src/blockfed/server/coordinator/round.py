@@ -217,7 +217,7 @@ class OpenRound:
                     hold_reason=hold_reasons.get(block, HoldReason.TOO_FEW_CONTRIBUTORS),
                     consecutive_holds=previous.consecutive_holds + 1,
                 )
-        return Ledger(
+        return self.parent.ledger.build_successor(keep_holds=False).replace(
             updates=updates,
             blocks=health,
             metrics=average_training_metrics(self.layout, updates),

@@ -162,7 +162,11 @@ class LossGuard:
                 state_store.state, state_store.round.parent, state_store.evaluations
             )
             record = build_successor(
-                state_store.round.parent, latest_number, state_store.actions, evaluations
+                state_store.round.parent,
+                latest_number,
+                state_store.actions,
+                state_store.state.feature_level,
+                evaluations,
             )
             # The term's own sequence numbers are positive, and a bootstrap precedes any loss.
             stamp = SequenceId(self._leadership.epoch, number - (1 << 62))
