@@ -36,21 +36,30 @@ It also follows the gradual growth of a single site with K = 1, which was refuse
 
 | Bound | Why |
 |---|---|
-| Half of the samples must be old | Without that, 31 honest updates of the comparison below were newly refused, at restarts of a schedule. With it, 5 are. |
+| Half of the samples must be old | Without that, 31 honest updates of the comparison below, then without staggered returns, were newly refused, at restarts of a schedule. With it, 5 were. |
 | A newly refused norm is over 300 times its site's last accepted one | Three sites with tiny norms cannot get the others refused. With 100, 28 honest updates were newly refused in 600 histories. |
 | A newly admitted norm is within 300 times its site's last accepted one | A 1,000-fold jump stays refused, also if every active site has it. |
 | Growth is the smallest of all active sites' | One unchanged site disproves it. |
 | A sample above the ordinary limit starts no history | An independent test, by a model, showed that the first version took a refused norm for an accepted one: the same fault was then committed, and its correction looked like a decay. |
 | The median moves no further than to the active sites' own | In that test, three short last updates and a return to the median raised the limit 20-fold. |
+| A refused update's sample starts no history | An update with a 90-fold norm, refused for its count or buffers, raised its site's limit. A sample's base later than the site's last counted one shows the refusal, unless an update of other blocks has counted since. |
+| A history stays when its sample becomes old | A further independent test, by a model, showed that the first site to return from a break deleted the others' histories. New ones started from drifted or refused norms. Old histories count only beside fewer than three recent ones that show no drift, so they cannot block a remaining site's growth. Without them, the first returning site would end the drift. |
+| This round's norms can withdraw a growth | In that test, the limit stayed 20-fold for the round in which the sites returned to the median. They cannot withdraw a decay, because they may be a shared fault. |
 | A factor below 2 is ignored | Noise of 1.27 admitted a fault at the edge of the limit. |
 
-`python -m tests.coordinator.norm_histories 2000` runs both rules on 2,000 random histories of 100 rounds, with five patterns of participation and six
+That test also showed that a restore dropped the drift, `sample_bases` and the counts of missed rounds, because it had its own list of fields. So did `accept-loss`, and both
+dropped `earlier_holds`. Every next ledger now starts from `Ledger.build_successor`, and `test_restore_point.py` fails for a field that it does not classify.
+
+`python -m tests.coordinator.norm_histories 2000` runs both rules on 2,000 random histories of 100 rounds, with six patterns of participation and six
 learning rate schedules. In some, every active site is faulty, which neither rule can stop for long.
 
 | Updates | All | Wrong with both | Corrected | Newly wrong |
 |---|---|---|---|---|
-| Honest | 674,447 | 5,815 | 1,495 | 5 |
-| 1,000-fold faults | 41,422 | 7,736 | 148 | 20 |
+| Honest | 592,540 | 6,147 | 2,525 | 2 |
+| 1,000-fold faults | 36,795 | 6,686 | 178 | 20 |
+
+The version that dropped old histories corrected 2,031 honest updates and 172 faults of these, and had the same new errors. Three of its corrections are lost:
+in one history, a growth is admitted a round later, because one of the three sites starts no history.
 
 **What no rule can do.** The guard sees only norms, so two histories with the same norms get the same verdicts.
 
@@ -60,6 +69,9 @@ learning rate schedules. In some, every active site is faulty, which neither rul
 - An honest 1,000-fold growth has the norms of a shared fault, and stays refused until the expiry.
 - A single site's sudden growth beyond the limit has the norms of a lasting fault, and stays refused for good.
 - A 1,000-fold fault after a 1,000-fold decay has the norms of a schedule that starts again, and stays admitted.
+- A fault that arrives first in the round in which a 20-fold growth ends has the norm of a 50-fold growth, and stays admitted, as without absent sites. Only a review
+  that voids the round could refuse it later; that was not built.
+- Ledgers below feature level 3 have no histories, so a change from before the upgrade gives no drift.
 - In the first 24 rounds, absent sites look like slow ones, and the limit is that of release 0.3.0.
 
 **Test.** `tests/coordinator/test_sample_expiry.py` and `test_norm_drift.py`; `tests/cluster/test_norm_guard.py`; `tests/deterministic/test_accepted_updates.py`:

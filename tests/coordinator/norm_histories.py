@@ -32,10 +32,10 @@ class GuardedBlock:
         self.ledger, self.number = Ledger(), 0
         self.min_contributors, self.has_drift = min_contributors, has_drift
 
-    def commit_round(self, norms):
+    def commit_round(self, norms, **update_fields):
         """Return the refused sites. `norms` is a list or a dictionary, by the sites' indexes."""
         norms = norms if isinstance(norms, dict) else dict(enumerate(norms))
-        updates = [create_update(str(index), norm=norm) for index, norm in norms.items()]
+        updates = [create_update(str(i), norm=norm, **update_fields) for i, norm in norms.items()]
         parent, count = self.ledger, self.min_contributors
         refusals, ledger = run_round(updates, self.sites, parent, 3, min_contributors=count)
         accepted = tuple(update for update in updates if update.site not in refusals)
@@ -58,7 +58,7 @@ class GuardedBlock:
 
 
 def generate_participation(generator, site_count, round_count):
-    """Return each round's sites, in one of five patterns."""
+    """Return each round's sites, in one of six patterns."""
     sites = range(site_count)
     active_count, start = generator.randint(1, site_count // 2), generator.randint(2, 30)
     periods = [1 if s < active_count else generator.randint(2, 12) for s in sites]
@@ -71,6 +71,8 @@ def generate_participation(generator, site_count, round_count):
             lambda site, index: index < start or site < active_count,  # most leave
             lambda site, index: index < start or (index > start + 30 and site < active_count),
             lambda site, index: delays[site] <= index % 50 < 22 - delays[site] // 3,  # nights
+            # Most leave, and the others return from 28 idle rounds one after another.
+            lambda site, index: site < active_count and delays[site] <= index % 40 < 12,
         ]
     )
     return [[s for s in sites if i < 2 or is_reporting(s, i)] for i in range(round_count)]

@@ -116,6 +116,71 @@ def test_return_to_the_median_changes_no_limit(last_norm, own_norm, norm, expect
     assert block.commit_round({9: norm}) == expected
 
 
+@pytest.mark.parametrize("first_sites", [[0], [0, 1], [0, 1, 2], [9]], ids=str)
+@pytest.mark.parametrize("norm", [0.05, 200])
+def test_drift_survives_a_staggered_return(norm, first_sites):
+    block = create_block(10)
+    commit_rounds(block, [norm] * 4, 5)
+    block.commit_idle_rounds(26)
+
+    assert block.commit_round(dict.fromkeys(first_sites, norm)) == set()
+    assert commit_rounds(block, [norm, norm, norm, 1000 * norm], 3) == [{3}] * 3
+
+
+def test_refused_fault_stays_refused_after_a_late_return():
+    block = create_block(10)
+    commit_rounds(block, [0.05] * 4, 5)
+    assert block.commit_round([0.05, 0.05, 0.05, 50]) == {3}
+    block.commit_idle_rounds(26)
+    block.commit_round([0.05] * 3)
+
+    assert block.commit_round([0.05, 0.05, 0.05, 50]) == {3}
+
+
+def test_refused_fault_stays_refused_if_its_site_returns_first():
+    block = create_block(10)
+    commit_rounds(block, [0.05] * 4, 5)
+    block.commit_idle_rounds(26)
+
+    assert commit_rounds(block, [50], 3) == [{0}] * 3
+    assert block.commit_round([50, 0.05, 0.05, 0.05]) == {0}
+
+
+def test_schedule_may_start_again_after_a_late_return():
+    block = create_block(10, idle_round_count=0)
+    commit_rounds(block, [0.001] * 4, 4)
+    block.commit_idle_rounds(26)
+    block.commit_round([0.002] * 3)
+
+    assert block.commit_round([1] * 4) == set()
+
+
+def test_old_history_does_not_prevent_the_growth_of_the_remaining_site():
+    block = create_block(idle_round_count=0, min_contributors=1)
+    block.commit_round([1, 1])
+    commit_rounds(block, [1], 50)
+
+    assert not any(block.commit_round([2**index]) for index in range(20))
+
+
+def test_return_to_the_median_ends_a_growth_in_the_same_round():
+    block = create_block(10)
+    commit_rounds(block, [20] * 4, 5)
+
+    assert block.commit_round([1, 1, 1, 1000]) == {3}
+
+
+@pytest.mark.parametrize("fault", [{"buffer_norm": 1000}, {"count": 10**9}], ids=str)
+def test_norm_of_an_update_refused_for_another_quantity_does_not_raise_its_sites_limit(fault):
+    block = create_block(10, idle_round_count=0)
+    assert block.commit_round({9: 90}, **fault) == {9}
+    block.commit_round([1] * 9)
+    block.commit_idle_rounds(26)
+    commit_rounds(block, [20] * 3, 4)
+
+    assert block.commit_round({9: 1000}) == {9}
+
+
 def test_schedule_may_start_again():
     block = create_block()
     commit_rounds(block, [1e-4] * 4, 5)

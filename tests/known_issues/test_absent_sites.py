@@ -20,5 +20,12 @@ def test_1000_fold_fault_is_refused_after_a_1000_fold_decay():
     assert block.commit_round([0.001, 0.001, 0.001, 1]) == {3}
 
 
+def test_1000_fold_fault_is_refused_if_it_arrives_first_after_a_20_fold_growth_has_ended():
+    block = create_block()
+    commit_rounds(block, [20] * 4, 5)
+
+    assert block.commit_round([1000, 1, 1, 1]) == {0}
+
+
 def test_sudden_200_fold_growth_of_a_single_site_is_accepted():
     assert commit_rounds(create_block(min_contributors=1), [200], 60)[-1] == set()

@@ -23,9 +23,10 @@ def measure_norm_drifts(
     max_ratio: float,
     sample_lifetime: int,
 ) -> dict[str, NormDrift]:
-    """Return the drift of each block in which at most half of the sites have a `NormHistory`.
+    """Return the drift of each block in which at most half of the sites have a recent history.
 
     Once more have one, the median is again that of recent norms, and a new measurement starts.
+    A history outlasts its sample becoming old: after idle rounds, one report makes all others old.
     """
     drifts = {}
     for block, samples in ledger.latest_norms.items():
@@ -33,8 +34,7 @@ def measure_norm_drifts(
         missed_counts = ledger.old_sample_round_counts.get(block, {})
         old_histories = parent.norm_drifts.get(block, NormDrift()).histories
         sites = norms.keys() & {*old_histories, *reporting_sites.get(block, ())}
-        sites -= missed_counts.keys()
-        if not 0 < 2 * len(sites) <= len(norms):
+        if not sites or 2 * len(sites - missed_counts.keys()) > len(norms):
             continue
         histories, parent_norms = {}, parent.latest_norms.get(block, {}).values()
         max_norm = max_ratio * (compute_median([n for n in parent_norms if n > 0], 1) or 0)
@@ -43,7 +43,10 @@ def measure_norm_drifts(
             if (update := ledger.updates_by_site.get(site)) and update.norms.get(block):
                 history = history._replace(accepted_norm=update.norms[block])
             histories[site] = history
-        factor = _estimate_factor(norms, histories, missed_counts, max_ratio, sample_lifetime)
+        recent = {site: history for site, history in histories.items() if site not in missed_counts}
+        factor = _estimate_factor(norms, recent, missed_counts, max_ratio, sample_lifetime)
+        if factor == 1 and len(recent) < MIN_SAMPLE_COUNT:  # the old sites may be returning
+            factor = _estimate_factor(norms, histories, missed_counts, max_ratio, sample_lifetime)
         is_noise = 1 / MIN_DRIFT_RATIO < factor < MIN_DRIFT_RATIO
         drifts[block] = NormDrift(factor=1 if is_noise else factor, histories=histories)
     return drifts
@@ -80,11 +83,14 @@ def _compute_common_growth(measured: list[tuple[float, NormHistory]], max_growth
 
 
 def _get_history(parent: Ledger, block: str, site: str, max_norm: float) -> NormHistory:
-    """A sample above `max_norm` may have been refused, so it starts no history."""
+    """A refused update's sample starts no history, nor does one above `max_norm`."""
     if (drift := parent.norm_drifts.get(block)) and site in drift.histories:
         return drift.histories[site]
     norm = parent.latest_norms.get(block, {}).get(site, 0)
-    return NormHistory(norm, norm) if norm <= max_norm else NormHistory(0, 0)
+    # Only a refused update has a later base than the site's last counted one.
+    sample_base = parent.sample_bases.get(block, {}).get(site, -1)
+    is_refused = sample_base > parent.last_counted_bases.get(site, -1)
+    return NormHistory(0, 0) if is_refused or norm > max_norm else NormHistory(norm, norm)
 
 
 class DriftCorrection:
@@ -100,13 +106,24 @@ class DriftCorrection:
     ) -> None:
         self._parent, self._block, self._median = parent, block, median
         drift = parent.norm_drifts[block]
+        active_sites = drift.histories.keys() - parent.old_sample_round_counts.get(block, {}).keys()
+        # An old sample with a history already includes a part of the drift.
+        initial_norms = {site: history.initial_norm for site, history in drift.histories.items()}
         scaled_norms = [
-            norm if site in drift.histories or site in reporting_sites else norm * drift.factor
+            norm
+            if site in active_sites or site in reporting_sites
+            else (initial_norms.get(site) or norm) * drift.factor
             for site, norm in norms.items()
         ]
-        # Sites that only return to the median show no change of the others' norms.
-        active_norms = [parent.latest_norms[block][site] for site in drift.histories]
-        low, high = sorted((median, compute_median(active_norms, 1) or median))
+        # Sites that only return to the median show no change of the others' norms. This round's
+        # norms may be a shared fault, so they can withdraw a growth, but not a decay.
+        parent_norms = [parent.latest_norms[block][site] for site in active_sites]
+        current_norms = [norms[site] for site in active_sites if site in norms]
+        low, high = sorted((median, compute_median(parent_norms, 1) or median))
+        high = min(high, max(median, compute_median(current_norms, 1) or high))
+        if len(active_sites) < MIN_SAMPLE_COUNT:  # the first site to return may be the faulty one
+            history_norms = [parent.latest_norms[block][site] for site in drift.histories]
+            low = min(low, compute_median(history_norms, 1) or low)
         self.scaled_median = min(max(compute_median(scaled_norms, 1) or median, low), high)
 
     def compute_limit(self, site: str, max_ratio: float, allowance: float) -> float:
