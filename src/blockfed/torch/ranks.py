@@ -3,6 +3,7 @@
 import contextlib
 import pickle
 import secrets
+import weakref
 from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import wait
 from typing import Any, TypeVar
@@ -72,7 +73,9 @@ class RankGroup:
         elif self._input_log is None:
             parameters = self._model.named_parameters()
             owners = {id(value): blocks_by_path.get(path, "") for path, value in parameters}
-            self._input_log = InputLog(self._publish_inputs)
+            # A reference cycle would keep Gloo's threads alive after `destroy_process_group`.
+            reference = weakref.WeakMethod(self._publish_inputs)
+            self._input_log = InputLog(lambda: (publish := reference()) and publish())
             self._input_log.observe_model(self._model, owners, set(blocks_by_path.values()))
 
     def close(self) -> None:
