@@ -54,3 +54,6 @@ removed sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms. On an idl
 and `test_sigterm_before_submit_keeps_the_restored_epoch`.
 
 **Unusual layouts.** An independent test, by a model, found that the backup raised for conjugate tensors and strided tensors of one element. Tests: `test_tensor_layouts.py`.
+
+**A logging callback.** Another such test found that any earlier callback with `on_validation_start` and `on_exception` disabled the backup. It is now skipped only if the weights
+have changed between the validation's first batch and this callback's `on_exception`. Test: `test_earlier_callback_without_an_edit_does_not_disable_the_backup`.

@@ -181,6 +181,23 @@ class RestoringCallback(SwappingCallback):
     on_exception = SwappingCallback.on_validation_end
 
 
+class LoggingCallback(lightning.pytorch.Callback):
+    def on_validation_start(self, *_):
+        pass
+
+    on_exception = on_validation_start
+
+
+def test_earlier_callback_without_an_edit_does_not_disable_the_backup(federation, loader):
+    trainer = build_trainer(federation.enroll_site())
+    trainer.callbacks.insert(0, LoggingCallback())
+    with pytest.raises(SystemExit):
+        trainer.fit(SwappingModule(), loader, loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 3) == [1, 1, 1]
+
+
 FROZEN_EDIT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may be a merge")
 
 

@@ -7,7 +7,7 @@ from typing import Any
 
 from torch import nn
 
-from blockfed.torch.arrays import compute_checksum, get_local_values
+from blockfed.torch.arrays import compute_trained_checksums
 from blockfed.torch.evaluation_state import get_optimizer_mode, set_optimizer_mode
 
 
@@ -27,19 +27,15 @@ class TrainerMode:
 
     def record_evaluation(self) -> None:
         if self.is_evaluating and self._checksums is None:
-            self._checksums = self._compute_checksums()
+            self._checksums = compute_trained_checksums(self._model)
 
     def record_step(self) -> None:
         self._checksums = None
 
     def enter_training_mode(self) -> None:
         """Do nothing after an edit in evaluation mode, which `train()` would partly undo."""
-        if self.is_evaluating and self._checksums in (None, self._compute_checksums()):
+        if self.is_evaluating and self._checksums in (None, compute_trained_checksums(self._model)):
             set_optimizer_mode(self._model, self._optimizer, True)
 
     def enter_evaluation_mode(self) -> None:
         set_optimizer_mode(self._model, self._optimizer, False)
-
-    def _compute_checksums(self) -> list[int]:
-        parameters = (x for x in self._model.parameters() if x.requires_grad)
-        return [int(compute_checksum(get_local_values(x))) for x in parameters]
