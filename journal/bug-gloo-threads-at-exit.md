@@ -6,6 +6,7 @@
 
 **Fix.** The log's callback is a weak reference. `close` cannot drop the groups, because the owner calls it while the ranks still exchange heartbeats.
 
-**Still open.** Under `join_continuously`, the first rank keeps its group too, and aborted in 7 of 128 such jobs.
+**Still open.** Under `join_continuously`, the first rank keeps its group too, and aborted in 7 of 128 such jobs. The last transfer ends with an exception
+when the client closes, and that traceback forms a cycle which references the module. `gc.collect()` before `destroy_process_group` left no thread.
 
 **Test.** `tests/torch_adapter/test_rank_references.py`.
