@@ -32,13 +32,29 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 - Letting a leader prove that a majority reads its election record: two histories from one snapshot can reach the same record, and a divergent follower would still acknowledge entries.
 - Refusing etcd's replies while no majority of supervisors answers: an exchange syncs a file, so slow disks would stop a working cluster.
 
-**Cost.** A replica that returns before the old disks have passed its generations used to stop them; now it rejoins too, and its etcd data moves to `discarded/`. Its later versions still suspend the service, but a lost setting needs a witness. If the side with the old disk is a majority only by an empty disk, neither side gets a quorum, and the operator must restore.
+**Cost.** If the side with the old disk is a majority only by an empty disk, neither side gets a quorum, and the operator must restore.
 
-**Open,** by the code. Nothing is compared while only etcd's peer ports connect, which has an expected failure. A replica of 0.3.0 writes no marker, only the last 32 of each disk are kept, and a suspended virtual machine's clock may not count the 10 s. The leader's comparison of states remains for those cases. It needs a quorum, which a divergent member with a higher Raft term prevents until it is stopped.
+**Open,** by the code. Nothing is compared while only etcd's peer ports connect, which has an expected failure. A replica of 0.3.0 writes no marker, only the last 32 of each disk are kept, and a suspended virtual machine's clock may not count the 10 s. The leader's comparison of states remains for those cases. It needs a quorum, which a divergent member with a higher Raft term prevents until it is stopped: `test_divergent_member_without_a_marker_does_not_depose_the_raft_leader` is an expected failure.
 
-**Tests.** `tests/metadata/test_start_markers.py` and `test_divergence.py`. The helper of `test_divergent_member_rejoins_without_a_witness` raised the old disks' generations before their start, which no process does; it now raises them afterwards. The test of the comparison still disables the markers that way, and failed 3 of 20 runs in an independent test, by a model, when the lost history had the higher term. Its old disks now restart until they have reached that term, and it passed 24 of 24.
+**Tests.** `tests/metadata/test_start_markers.py` and `test_divergence.py`. The helper of `test_divergent_member_rejoins_only_after_an_accepted_loss` raised the old disks' generations before their start, which no process does; it now raises them afterwards. The test of the comparison still disables the markers that way, and failed 3 of 20 runs in an independent test, by a model, when the lost history had the higher term. Its old disks now restart until they have reached that term, and it passed 24 of 24.
 
 **A healthy member's pause,** found by the same independent test. A replica that paused for 5 s as a suspension started was removed, and the loss of another then ended the quorum. With the markers, the leader can wait 10 s for an absent member at feature level 3: `test_member_that_is_briefly_absent_during_a_suspension_keeps_its_vote`. A longer absence still costs the vote.
+
+## The markers hid a loss
+
+**Found by** an independent test of recovery, by a model. Two replicas ran on snapshots, and the only current one returned. It discarded its etcd data and joined them. `health` passed without a confirmed setting, or served a version number with other weights. Before the markers, its higher generations had stopped the old disks.
+
+**Cause.** Divergent identities are never merged, so those generations were dropped, and the majority counted as right. The section above had listed that as a cost, although it broke a guarantee.
+
+**Fix.** A divergent member is a witness (`DiskEvidence.record_fork`). The leader suspends the service, and no peer admits that member, unless its history is abandoned: by a restore, or by a loss that was accepted after the last one in its own generation. Followers pass the fork on (`/v1/etcd/fork`), because the member may not reach the leader. This also holds after the old disks have passed its generations, and for one old disk beside a long-absent replica. The mask service has no suspension, so there a divergent peer's higher generation stops the old disks, as before the markers.
+
+**Rejected, by reasoning.** Stopping the old disks of replicas too: it covers only a return within the snapshots' age, and leaves no leader for `accept-loss`.
+
+**Cost.** A fork suspends the service even if the minority had no change of its own. Until the decision, the majority has no spare voter. The message names the majority's latest version, not the witness's.
+
+**A paused replica's revision.** Its store kept the highest revision of the lost history, and refused the replies after the rejoin until etcd had reached it. Revisions are now compared only within one history.
+
+**Tests.** `test_returning_current_replica_suspends_the_outdated_majority`, and the tests of forks in `tests/metadata`. Three tests there had expected the silent rejoin; they now require a refused admission first, and then accept the loss.
 
 ## The quorum of five
 

@@ -38,6 +38,10 @@ def read_health(cluster):
     return run_blockfed("health", "--json", f"--directory={cluster.federation_directory}").stdout
 
 
+def read_identity(data_directory):
+    return DiskIdentity.decode((data_directory / "etcd/identity.json").read_bytes())
+
+
 def copy_disk(node):
     node.pause()
     shutil.copytree(node.data_directory, node.directory / "disk-copy")
@@ -358,3 +362,44 @@ def test_member_that_is_absent_during_a_suspension_loses_its_vote(tmp_path):
         wait_until(lambda: "rejoining" in absent.read_log(), 60)
         assert cluster.operator.accept_loss(3, 120) == 5
         run_command(cluster, "health", "--wait=120")
+
+
+@pytest.mark.parametrize("old_disk_count", [1, 2])
+def test_returning_current_replica_suspends_the_outdated_majority(tmp_path, old_disk_count):
+    """No worker or site is a witness. Beside one old disk, the other replica was long absent."""
+    with create_cluster(tmp_path) as cluster:
+        current, *others = cluster.replicas
+        cluster.close_round()
+        for node in others[old_disk_count:]:
+            node.kill()
+        for node in others[:old_disk_count]:
+            copy_disk(node)
+        copy = read_identity(others[0].directory / "disk-copy")
+        run_command(cluster, "config", "set", "rounds.max_staleness=77")
+        wait_until(
+            lambda: (
+                read_identity(current.data_directory).seen_generations[copy.disk_id]
+                > copy.generation
+            ),
+            60,
+        )
+        for node in cluster.replicas:
+            node.kill()
+        for node in cluster.workers:
+            erase_worker(node)
+        for node in others[:old_disk_count]:
+            restore_disk(node)
+        for node in others:
+            node.start()
+        run_command(cluster, "config", "show", "--timeout=150")
+
+        current.start()
+
+        wait_until(lambda: f"replica/{current.name} proves" in read_health(cluster), 90)
+        assert not (current.data_directory / "etcd/discarded").exists()
+        number = cluster.operator.accept_loss(5, 120)
+        for node in cluster.workers:
+            node.start()
+        run_command(cluster, "health", "--wait=120")
+        others[0].kill()
+        assert cluster.close_round(timeout=120) == number + 1

@@ -102,6 +102,9 @@ class MemberCluster:
         for task in tasks:
             if not task.cancelled():
                 raise task.exception()
+        for name in self.supervisors.keys() & set(names):
+            if identity_file := self.supervisors[name]._peers.identity_file:
+                await identity_file.commit_change(lambda own: own)  # a write outlasts its task
 
     def wipe_disk(self, name):
         shutil.rmtree(self.directory / name)

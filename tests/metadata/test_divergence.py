@@ -12,11 +12,11 @@ from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.server.metadata import divergence, gateway, peers, startup
 from blockfed.server.metadata.etcd import EtcdStore
-from blockfed.server.metadata.identity import IdentityFile
+from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.messages import GatewayReply
 from blockfed.server.metadata.store import StoreUnavailableError, Transaction
-from tests.metadata.harness import retry_until_available, run_scenario
+from tests.metadata.harness import TIMEOUT_SECONDS, retry_until_available, run_scenario
 from tests.metadata.test_member import list_voters
 from tests.support import wait_until_async
 
@@ -27,6 +27,28 @@ async def accept_loss(cluster, names):
     for name in names:
         cluster.supervisors[name].disk_evidence.record_accepted_loss(1)
     await retry_until_available(lambda: cluster.supervisors["a"].remove_divergent_members(1, 3))
+
+
+async def accept_forks(cluster, names, divergent_names):
+    """Check that `names` report the forks and admit no `divergent_names`. Then accept the loss."""
+    await cluster.wait_for_state(names)
+    await cluster.wait_for_state(divergent_names, "rejoining: waiting for a quorum")
+    evidences = [cluster.supervisors[name].disk_evidence for name in names]
+    expected_forks = dict.fromkeys(divergent_names, 0)
+    await wait_until_async(lambda: all(e.find_forks() == expected_forks for e in evidences))
+    for name in divergent_names:
+        request = peers.AdmissionRequest(peer_url=cluster.specs[name].peer_url)
+
+        async def request_admission(group=cluster.supervisors[name]._peers, request=request):
+            with pytest.raises(RequestError) as error:
+                await group.request_admission(request)
+            if "no loss is accepted" not in error.value.detail:
+                raise StoreUnavailableError(error.value.detail)
+
+        await retry_until_available(request_admission)
+    assert not list(cluster.directory.glob("*/discarded"))
+    for evidence in evidences:
+        evidence.record_accepted_loss(1)
 
 
 def test_quorum_of_five_replicas_stays_three(tmp_path):
@@ -166,7 +188,38 @@ def test_member_that_returns_before_a_suspension_loses_its_vote(tmp_path, monkey
     run_scenario(tmp_path, "abc", scenario)
 
 
-def test_divergent_member_rejoins_without_a_witness(tmp_path, monkeypatch):
+@known_issue
+def test_divergent_member_without_a_marker_does_not_depose_the_raft_leader(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await cluster.kill()
+        for name in "ab":
+            cluster.copy_disk(name)
+        for _ in range(4):  # each start raises the term
+            cluster.start("abc")
+            await cluster.write_value("c", b"lost")
+            lost_term = await get_raft_term(cluster, "c")
+            await cluster.kill()
+        for name in "ab":
+            cluster.restore_disk(name)
+        monkeypatch.setattr(DiskIdentity, "mark_start", lambda own: own.advance_generation(10_000))
+        cluster.start("ab")
+        await cluster.write_value("a", b"v2")
+
+        cluster.start("c")
+
+        term = 0
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while term < lost_term and not cluster.get_state("c").startswith("rejoining"):
+                term = await get_local_raft_term(cluster, "a")
+                await asyncio.sleep(0.1)
+        assert term < lost_term
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_divergent_member_rejoins_only_after_an_accepted_loss(tmp_path, monkeypatch):
     monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
 
     async def scenario(cluster):
@@ -174,10 +227,72 @@ def test_divergent_member_rejoins_without_a_witness(tmp_path, monkeypatch):
 
         cluster.start("c")
 
+        await accept_forks(cluster, "ab", "c")
         await wait_for_rejoin(cluster, "c")
         assert await cluster.read_values("abc") == {b"v2"}
+        assert not cluster.supervisors["c"].disk_evidence.find_forks()
         async with cluster.open_store("c") as store:
             assert await retry_until_available(lambda: store.get("lost")) is None
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_fork_is_reported_to_a_member_that_the_divergent_one_cannot_reach(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+    exchange_identity = peers.PeerGroup._exchange_identity
+
+    async def exchange_unless_partitioned(group, name):
+        (own_name,) = group.peer_urls.keys() - group._addresses.keys()
+        return None if {own_name, name} == {"a", "c"} else await exchange_identity(group, name)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+        monkeypatch.setattr(peers.PeerGroup, "_exchange_identity", exchange_unless_partitioned)
+
+        cluster.start("c")
+
+        await wait_until_async(cluster.supervisors["a"].disk_evidence.find_forks)
+        assert cluster.supervisors["a"].disk_evidence.find_forks() == {"c": 0}
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_store_accepts_lower_revisions_after_a_divergent_rejoin(tmp_path, monkeypatch):
+    """The store outlasts the rejoin, as in a replica that was paused instead of stopped."""
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+        cluster.start("c")
+        await cluster.wait_for_state("c", "rejoining: waiting for a quorum")
+        urls, get_index = [cluster.get_client_url("c")], cluster.supervisors["c"].get_history_index
+        async with EtcdStore(urls, tmp_path / "c-etcd", get_history_index=get_index) as store:
+            store._highest_revisions[get_index()] = 1_000_000
+
+            await accept_forks(cluster, "ab", "c")
+
+            assert await retry_until_available(lambda: store.get("key")) == b"v2"
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_old_disks_stop_for_a_divergent_member_if_no_leader_can_suspend(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+        groups = [cluster.supervisors[name]._peers for name in "ab"]
+        generations = {group.identity_file.identity.disk_id: 10**6 for group in groups}
+        await IdentityFile(tmp_path / "c", has_log=True).commit_change(
+            lambda own: own.replace(seen_generations=own.seen_generations | generations)
+        )
+        for group in groups:
+            group._can_suspend = False  # as in the mask service
+
+        cluster.start("c")
+
+        await cluster.wait_for_state("abc", "rejoining: waiting for a quorum")
+        assert not list(tmp_path.glob("*/discarded"))
 
     run_scenario(tmp_path, "abc", scenario)
 
@@ -194,6 +309,7 @@ def test_divergent_member_forms_no_quorum_with_a_member_of_the_other_history(tmp
         await cluster.wait_for_state("ac", "rejoining: waiting for a quorum")
         assert not cluster.find_etcd_processes("a") + cluster.find_etcd_processes("c")
         cluster.start("b")
+        await accept_forks(cluster, "ab", "c")
         await wait_for_rejoin(cluster, "c")
         assert await cluster.read_values("abc") == {b"v2"}
         assert not any((tmp_path / name / "discarded").exists() for name in "ab")
@@ -257,6 +373,7 @@ def test_two_divergent_members_of_five_rejoin(tmp_path, monkeypatch):
 
         cluster.start("ab")
 
+        await accept_forks(cluster, "cde", "ab")
         await wait_for_rejoin(cluster, "ab")
         assert await cluster.read_values("abcde") == {b"v2"}
 
@@ -292,6 +409,10 @@ class RaftStatus(GatewayReply):
 
 async def get_raft_term(cluster, name):
     await cluster.read_values(name)  # so an election has ended
+    return await get_local_raft_term(cluster, name)
+
+
+async def get_local_raft_term(cluster, name):
     async with cluster.open_gateway(name) as member:
         status = await retry_until_available(
             lambda: member._post_request("maintenance/status", {}, RaftStatus)

@@ -5,7 +5,7 @@ import random
 import pytest
 
 from blockfed.server.metadata import start_markers
-from blockfed.server.metadata.evidence import DiskEvidence
+from blockfed.server.metadata.evidence import GENERATIONS_PER_LOST_NUMBER, DiskEvidence
 from blockfed.server.metadata.identity import DiskIdentity
 
 
@@ -47,3 +47,26 @@ def test_markers_are_not_attested():
 
     assert evidence.member_generations == {disk.disk_id: 1}
     assert evidence.list_disk_ids(disk) == {disk.disk_id}
+
+
+@pytest.mark.parametrize(
+    ("peer_number", "accepted_number", "expected"),
+    [(-1, -1, {"c": 0}), (-1, 0, {}), (5, 5, {"c": 6}), (5, 3, {"c": 6}), (5, 6, {})],
+)
+def test_only_a_later_accepted_loss_abandons_a_fork(peer_number, accepted_number, expected):
+    """`peer_number` is the highest number of the last accepted loss that the peer has read."""
+    evidence = DiskEvidence()
+    peer = DiskIdentity(generation=(peer_number + 1) * GENERATIONS_PER_LOST_NUMBER + 100)
+
+    evidence.record_fork(DiskIdentity(), "c", peer)
+
+    assert evidence.find_forks(accepted_number) == expected
+
+
+def test_abandoned_disk_and_disk_from_before_a_restore_are_no_forks():
+    evidence, peer = DiskEvidence(), DiskIdentity()
+
+    evidence.record_fork(DiskIdentity().abandon_disks([peer.disk_id]), "c", peer)
+    evidence.record_fork(DiskIdentity(founder_disk_ids=("restored",)), "c", peer)
+
+    assert not evidence.find_forks()

@@ -84,6 +84,7 @@ async def _serve_replica(
                 is_single_member,
                 is_external=not supervisor,
                 confirm_reply=supervisor.confirm_history if supervisor else None,
+                get_history_index=supervisor.get_history_index if supervisor else None,
             )
         )
         if not supervisor:

@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Sequence
 
-from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.concurrency import get_monotonic_time
 from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, compute_digest
@@ -26,8 +26,8 @@ class WitnessTable:
 
         The first key signs. The caller changes `keys` in place when the authority is rotated.
         """
-        self.changed = Signal()
         self.disk_evidence = disk_evidence or DiskEvidence()  # empty with an external etcd
+        self.changed = self.disk_evidence.changed
         self._keys = keys
         self._attestations: dict[str, Attestation] = {}  # by witness
         # With their witnesses, by action digest. A witness's next report does not replace these.
@@ -87,7 +87,8 @@ class WitnessTable:
     def find_missing_versions(self, state_store: StateStore) -> dict[str, int]:
         """Return, by witness, the number in an attestation that `state_store` contradicts.
 
-        A deposed leader's state also lacks versions. Its next write fails.
+        A deposed leader's state also lacks versions. Its next write fails. A replica with a
+        divergent etcd history is a witness too, of changes that may follow any version.
         """
         self._attestations = {
             witness: attestation
@@ -98,6 +99,11 @@ class WitnessTable:
         for witness, claims in self._lost_actions.values():
             if _is_binding(claims, state_store):
                 numbers[witness] = max(claims.version.number, numbers.get(witness, 0))
+        state = state_store.state
+        accepted_number = state.lost_versions[-1][1] if state.lost_versions else -1
+        for name, number in self.disk_evidence.find_forks(accepted_number).items():
+            witness = f"{Role.REPLICA}/{name}"
+            numbers[witness] = max(number, state.latest.number, numbers.get(witness, 0))
         return numbers
 
     async def verify_actions(self, state_store: StateStore) -> None:

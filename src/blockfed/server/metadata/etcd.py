@@ -2,6 +2,7 @@
 
 import logging
 import math
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Self, TypeVar
@@ -44,8 +45,12 @@ class EtcdStore:
         *,
         is_external: bool = False,
         confirm_reply: Callable[[], Awaitable[None]] | None = None,
+        get_history_index: Callable[[], int] | None = None,
     ) -> None:
-        """`confirm_reply` runs after each reply, and may raise `StoreUnavailableError`."""
+        """`confirm_reply` runs after each reply, and may raise `StoreUnavailableError`.
+
+        Revisions are compared only while `get_history_index` returns the same value.
+        """
         if not endpoints or not all(url.startswith("https://") for url in endpoints):
             raise ValueError(f"etcd {endpoints=} must be one or more https URLs")
         self._endpoints = endpoints
@@ -53,10 +58,11 @@ class EtcdStore:
         self._is_single_member = is_single_member
         self._is_external = is_external
         self._confirm_reply = confirm_reply
+        self._get_history_index = get_history_index or (lambda: 0)
         self._needs_barrier = is_single_member
         self._logged_version = ""
         self._endpoint_index = 0
-        self._highest_revision = 0
+        self._highest_revisions = defaultdict[int, int](int)  # by history index
         self._alarm_check_time = -math.inf
         self._failed_at = -math.inf
 
@@ -121,7 +127,8 @@ class EtcdStore:
                     raise
 
     async def _send_request(self, send: Callable[[EtcdGateway], Awaitable[Reply]]) -> Reply:
-        endpoint_index, min_revision = self._endpoint_index, self._highest_revision
+        endpoint_index, history_index = self._endpoint_index, self._get_history_index()
+        min_revision = self._highest_revisions[history_index]
         gateway = EtcdGateway(self._session, self._endpoints[endpoint_index])
         try:
             await self._check_corruption_alarm(gateway)
@@ -137,7 +144,8 @@ class EtcdStore:
                 self._failed_at = get_monotonic_time()
             self._endpoint_index = (endpoint_index + 1) % len(self._endpoints)
             raise
-        self._highest_revision = max(self._highest_revision, revision)
+        revisions = self._highest_revisions
+        revisions[history_index] = max(revisions[history_index], revision)
         return reply
 
     async def _check_corruption_alarm(self, gateway: EtcdGateway) -> None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping
 
+from blockfed.concurrency import Signal
 from blockfed.protocol.witnesses import MAX_ATTESTED_DISK_COUNT
 from blockfed.server.metadata.identity import ABANDONED_GENERATION, DiskIdentity
 from blockfed.server.metadata.start_markers import select_disks
@@ -16,6 +17,10 @@ class DiskEvidence:
         self.blocking_witness: str | None = None  # for whose attestation etcd does not start
         self._attested: dict[str, tuple[int, str]] = {}  # by disk ID: (generation, witness)
         self._is_outdated_disk_accepted = False
+        self.changed = Signal()
+        self._accepted_number = -1  # the highest number of the latest accepted loss
+        # By divergent member: the lowest such number that abandons that member's history.
+        self._fork_numbers: dict[str, int] = {}
 
     def update_members(self, own: DiskIdentity, peers: Iterable[DiskIdentity]) -> None:
         """Attest these disks, and the newest other ones: they may belong to absent members."""
@@ -38,6 +43,36 @@ class DiskEvidence:
         """
         generation = (highest_number + 1) * GENERATIONS_PER_LOST_NUMBER
         self.min_generation = min(generation, ABANDONED_GENERATION // 2)
+        self._accepted_number = highest_number
+
+    def record_fork(self, own: DiskIdentity, name: str, peer: DiskIdentity) -> None:
+        """Record that the member `name`, whose `peer` diverges from `own`, may prove a loss.
+
+        Each accepted loss raises the generations, so they show the last one that `peer` has read.
+        Only a later one abandons its history.
+        """
+        is_abandoned = own.seen_generations.get(peer.disk_id, 0) >= ABANDONED_GENERATION
+        if is_abandoned or peer.founder_disk_ids != own.founder_disk_ids:
+            return  # by `accept-loss` on an outdated disk, or by a restore
+        generation = peer.generation
+        if own.generation < peer.seen_generations.get(own.disk_id, 0) < ABANDONED_GENERATION:
+            generation = max(generation, peer.seen_generations[own.disk_id])
+        number = generation // GENERATIONS_PER_LOST_NUMBER
+        if number > self._fork_numbers.get(name, -1):
+            self._fork_numbers[name] = number
+            self.changed.notify()
+
+    def find_forks(self, accepted_number: int | None = None) -> dict[str, int]:
+        """Return, by member, the number up to which an operator must still accept a loss.
+
+        `accepted_number` defaults to that of the last `record_accepted_loss`.
+        """
+        limit = self._accepted_number if accepted_number is None else accepted_number
+        return {name: number for name, number in self._fork_numbers.items() if number > limit}
+
+    def clear_forks(self) -> None:
+        """Forget the forks of a history that this member has left."""
+        self._fork_numbers.clear()
 
     def find_witness(self, disk: DiskIdentity) -> str | None:
         """Return a witness of a generation that `disk` lacks, unless an operator accepted it."""

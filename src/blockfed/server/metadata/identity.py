@@ -63,6 +63,13 @@ class DiskIdentity(Record):
             founder_disk_ids=self.founder_disk_ids or peer.founder_disk_ids,
         )
 
+    def merge_own_generation(self, peer: "DiskIdentity") -> Self:
+        """Return this disk as outdated if `peer`, even a divergent one, has seen it newer."""
+        generation = peer.seen_generations.get(self.disk_id, 0)
+        if generation <= self.known_generations[self.disk_id]:
+            return self
+        return self.replace(seen_generations=self.seen_generations | {self.disk_id: generation})
+
     def join_cluster(self, founder_disk_ids: tuple[str, ...], peer: "DiskIdentity") -> Self:
         """Return the identity of this disk after `peer` admitted it and its data was discarded."""
         disk = type(self)(seen_generations=self.seen_generations) if self.must_rejoin else self

@@ -13,7 +13,6 @@ from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty, Network, Router
 from blockfed.server.metadata.binary import EtcdVersion
 from blockfed.server.metadata.divergence import remove_unconfirmed_members
-from blockfed.server.metadata.evidence import DiskEvidence
 from blockfed.server.metadata.gateway import EtcdGateway, create_session
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.server.metadata.maintenance import is_higher_quota_due, reclaim_space
@@ -73,10 +72,10 @@ class MemberSupervisor:
             raise ValueError(f"member {names=} must be distinct and include {name=}")
         own_spec = members[names.index(name)]
         self.client_url = format_url("127.0.0.1", own_spec.etcd_client_port)
-        self.disk_evidence = DiskEvidence()
         self._name = name
         self._requires_verified_disk = requires_verified_disk
-        self._peers = PeerGroup(name, members, network)
+        self._peers = PeerGroup(name, members, network, can_suspend=not requires_verified_disk)
+        self.disk_evidence = self._peers.evidence
         self._launcher = EtcdLauncher(
             binary=binary,
             name=name,
@@ -89,6 +88,7 @@ class MemberSupervisor:
         )
         self._state = "starting"
         self._has_run = False
+        self._history_index = 0
         self._loaded_trust: bytes | None = None  # `ca.pem` as of etcd's last start
         self._restart_requested = asyncio.Event()
         self._unexplained_crash_count = 0
@@ -98,6 +98,10 @@ class MemberSupervisor:
 
     async def confirm_history(self) -> None:
         await self._peers.confirm_history()
+
+    def get_history_index(self) -> int:
+        """Return how often this process has left its etcd history for a divergent one."""
+        return self._history_index
 
     def describe_state(self) -> str:
         """Return a phase such as `running` or `rejoining`, and any detail after a colon."""
@@ -302,13 +306,20 @@ class MemberSupervisor:
         except RequestError as error:
             logger.debug("etcd member %s was not admitted: %s", self._name, error.detail)
             if not required_version:
-                self._set_state("rejoining: waiting for a quorum of other members", logging.WARNING)
+                state = "rejoining: waiting for a quorum of other members"
+                if self._peers.is_divergent:
+                    state += "; the histories diverge, so this disk may have changes that they lack"
+                self._set_state(state, logging.WARNING)
             return None
         self._set_state("rejoining: copying the data as a learner", logging.WARNING)
+        is_divergent = identity_file.identity.is_divergent_from(peer)
         await asyncio.to_thread(self._launcher.discard_data)
         await identity_file.commit_change(
             lambda own: own.join_cluster(admission.founder_disk_ids, peer)
         )
+        if is_divergent:
+            self.disk_evidence.clear_forks()
+            self._history_index += 1
         self._unexplained_crash_count = 0
         return InitialCluster(admission.peer_urls)
 
@@ -330,6 +341,7 @@ class MemberSupervisor:
 
     async def _publish_identity(self, identity_file: IdentityFile) -> None:
         await self._peers.exchange_identities()
+        await self._peers.report_forks()
         peers = self._peers.latest_identities.values()
         self.disk_evidence.update_members(identity_file.identity, peers)
 

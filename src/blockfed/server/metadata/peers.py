@@ -14,6 +14,7 @@ from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.server.metadata.binary import EtcdVersion, parse_version
+from blockfed.server.metadata.evidence import DiskEvidence
 from blockfed.server.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.server.metadata.messages import Member, build_transaction_request
@@ -75,6 +76,11 @@ class StateHash(Record):
     digest: str
 
 
+class ForkReport(Record):
+    identities: dict[str, DiskIdentity]  # of the members that diverge from the caller, by name
+
+
+REPORT_FORK = Call("/v1/etcd/fork", {Role.REPLICA}, ForkReport, Empty)
 EXCHANGE_IDENTITY = Call("/v1/etcd/identity", {Role.REPLICA}, DiskIdentity, ExchangeReply)
 ADMIT_LEARNER = Call("/v1/etcd/admit", {Role.REPLICA}, AdmissionRequest, Admission)
 PROBE_QUORUM = Call("/v1/etcd/probe", {Role.REPLICA}, Empty, Revision)
@@ -85,7 +91,12 @@ PROMOTE_LEARNER = Call("/v1/etcd/promote", {Role.REPLICA}, PromotionRequest, Emp
 class PeerGroup:
     """Both sides of the calls between this supervisor and the others."""
 
-    def __init__(self, name: str, members: Sequence[MemberSpec], network: Network) -> None:
+    def __init__(
+        self, name: str, members: Sequence[MemberSpec], network: Network, can_suspend: bool = True
+    ) -> None:
+        """Without `can_suspend`, no leader reads `evidence`, so an outdated disk stops instead."""
+        self.evidence = DiskEvidence()
+        self._can_suspend = can_suspend
         self.peer_urls = {member.address.node: member.peer_url for member in members}
         self._addresses = {m.address.node: m.address for m in members if m.address.node != name}
         self._network = network
@@ -136,6 +147,7 @@ class PeerGroup:
 
     def add_routes(self, router: Router) -> None:
         router.add_call(EXCHANGE_IDENTITY, self._handle_exchange)
+        router.add_call(REPORT_FORK, self._handle_fork_report)
         router.add_call(ADMIT_LEARNER, self._handle_admission)
         router.add_call(PROBE_QUORUM, self._handle_probe)
         router.add_call(HASH_STATE, self._handle_hash_request)
@@ -181,9 +193,35 @@ class PeerGroup:
         await identity_file.record_observation(lambda own: own.merge_peer(peer))
         if not identity_file.identity.is_divergent_from(peer):
             self.divergent_names.discard(name)
-        elif name not in self.divergent_names:
+            return
+        self.evidence.record_fork(identity_file.identity, name, peer)
+        if name not in self.divergent_names:
             self.divergent_names.add(name)
             logger.error("the etcd history of %s diverges: a disk has run from an old copy", name)
+        if not self._can_suspend:
+            await identity_file.record_observation(lambda own: own.merge_own_generation(peer))
+
+    async def report_forks(self) -> None:
+        """Pass on each fork that is not accepted: its member may be unable to reach the leader."""
+        names = self.divergent_names & self.evidence.find_forks().keys()
+        if not names:
+            return
+        report = ForkReport(identities={name: self.latest_identities[name] for name in names})
+
+        async def send_report(name: str) -> None:
+            with contextlib.suppress(RequestError):
+                address = self._addresses[name]
+                await self._network.call(address, REPORT_FORK, report, EXCHANGE_TIMEOUT_SECONDS)
+
+        await run_all(map(send_report, self._addresses.keys() - self.absent_names - names))
+
+    async def _handle_fork_report(self, caller: Peer, report: ForkReport) -> Empty:
+        self._check_caller(caller)
+        own = self._get_identity_file().identity
+        for name, peer in report.identities.items():
+            if own.is_divergent_from(peer):
+                self.evidence.record_fork(own, name, peer)
+        return Empty()
 
     async def request_admission(self, request: AdmissionRequest) -> tuple[Admission, DiskIdentity]:
         """Return the admission, and the identity of the peer that has proven a quorum."""
@@ -248,6 +286,9 @@ class PeerGroup:
                 if self.is_divergent:
                     detail = f"no majority has its history; {sorted(self.divergent_names)} diverge"
                     raise RequestError(ErrorCode.NO_QUORUM, detail)
+                if caller.name in self.divergent_names & self.evidence.find_forks().keys():
+                    detail = f"{caller.name} may have lost changes, and no loss is accepted"
+                    raise RequestError(ErrorCode.UNAVAILABLE, detail)
                 if request.required_version:
                     await _check_release(gateway, request.required_version)
                 old_members = await gateway.list_members()
