@@ -62,3 +62,20 @@ def test_update_of_a_teacher_does_not_lift_the_limit(tmp_path, is_edit_in_step):
     steps = run_limited_round(tmp_path, model, update_teacher, is_edit_in_step)
 
     assert steps["adapter"].tolist() == [1] * 3 + [0] * 9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_merge_with_a_new_nonzero_adapter_counts_no_step_twice(tmp_path):
+    def merge_adapter(index, master):
+        """The sum of the base and the adapter stays the same."""
+        if index % 4 == 3:
+            new_values = start + index * STEP_SIZE
+            model.base.data += model.adapter.data - new_values
+            model.adapter.data.copy_(new_values)
+            master.data.copy_(new_values)
+
+    start = (model := create_adapter_model(False)).adapter.detach().clone()
+
+    steps = run_limited_round(tmp_path, model, merge_adapter, is_edit_in_step=True)
+
+    assert set((steps["base"] + steps["adapter"]).tolist()) <= {0, 1}
