@@ -93,6 +93,7 @@ class StateStore:
         self.lock = asyncio.Lock()
         # Requests queue here first, so that at most one is ahead of the driver at `lock`.
         self.request_lock = asyncio.Lock()
+        self._site_request_lock = asyncio.Lock()
         self.history = history
         self.evaluation_history = EvaluationHistory(history)
         self.lease_timer = LeaseTimer()
@@ -362,6 +363,21 @@ class StateStore:
             else:
                 await self._leadership.write_transaction(transaction)
             self.state = state
+
+    async def run_site_request(self, write: Callable[[], Awaitable[None]]) -> None:
+        """Run a `write` that all sites may request at once, as after `authority rotate`.
+
+        Only one is ahead of other requests, and a caller that disconnects leaves this queue.
+        """
+
+        async def run_locked() -> None:
+            try:
+                await write()
+            finally:
+                self._site_request_lock.release()
+
+        await self._site_request_lock.acquire()
+        await run_to_completion(run_locked())
 
     @serialize_requests
     async def log_request(self, action: Action) -> None:

@@ -52,7 +52,8 @@ async def record_adoption(context: LeaderContext, peer: Peer, request: Adoption)
             [site.replace(**changes)] if site and site.credential_id == peer.credential_id else []
         )
 
-    await context.state_store.save_sites(change_site, build_action(peer, "site refresh", **changes))
+    state_store, action = context.state_store, build_action(peer, "site refresh", **changes)
+    await state_store.run_site_request(lambda: state_store.save_sites(change_site, action))
     return Empty()
 
 

@@ -2,6 +2,7 @@
 
 import time
 from dataclasses import replace
+from functools import partial
 
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives import serialization
@@ -72,9 +73,15 @@ async def renew_certificate(
     action = build_action(
         peer, RENEWAL_COMMAND, key_id=peer.key_id, new_key_id=new_key_id, expires_at=peer.expires_at
     )
-    await context.state_store.change_state(
-        lambda state: _replace_key(state, peer, new_key_id), action
+    state_store, change = (
+        context.state_store,
+        partial(_replace_key, peer=peer, new_key_id=new_key_id),
     )
+    write = partial(state_store.change_state, change, action)
+    if peer.key_id in state_store.state.key_replacements:
+        change(state_store.state)  # raises unless it is a retry, which needs no write
+    else:
+        await (state_store.run_site_request(write) if peer.role is Role.SITE else write())
     context.pool.request_reconcile()
     return Certificate(pem=authority.sign_replacement(peer, public_key).decode())
 
