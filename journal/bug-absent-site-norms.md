@@ -42,13 +42,20 @@ It also follows the gradual growth of a single site with K = 1, which was refuse
 | Growth is the smallest of all active sites' | One unchanged site disproves it. |
 | A sample above the ordinary limit starts no history | An independent test, by a model, showed that the first version took a refused norm for an accepted one: the same fault was then committed, and its correction looked like a decay. |
 | The median moves no further than to the active sites' own | In that test, three short last updates and a return to the median raised the limit 20-fold. |
-| A refused update's sample starts no history | An update with a 90-fold norm, refused for its count or buffers, raised its site's limit. A sample's base later than the site's last counted one shows the refusal, unless an update of other blocks has counted since. |
+| A refused update's sample starts no history | An update with a 90-fold norm, refused for its count or buffers, raised its site's limit. A sample's base later than the site's last counted one shows the refusal, unless an update of other blocks has counted since. That case is open: the ledger does not record which samples were refused. |
 | A history stays when its sample becomes old | A further independent test, by a model, showed that the first site to return from a break deleted the others' histories. New ones started from drifted or refused norms. Old histories count only beside fewer than three recent ones that show no drift, so they cannot block a remaining site's growth. Without them, the first returning site would end the drift. |
-| This round's norms can withdraw a growth | In that test, the limit stayed 20-fold for the round in which the sites returned to the median. They cannot withdraw a decay, because they may be a shared fault. |
 | A factor below 2 is ignored | Noise of 1.27 admitted a fault at the edge of the limit. |
 
 That test also showed that a restore dropped the drift, `sample_bases` and the counts of missed rounds, because it had its own list of fields. So did `accept-loss`, and both
 dropped `earlier_holds`. Every next ledger now starts from `Ledger.build_successor`, and `test_restore_point.py` fails for a field that it does not classify.
+
+**A failed attempt: ending a growth within the round.** The limit stays 20-fold for the round in which the sites return to the median, so the active sites' norms of the
+open round were made to cap the scaled median. Another independent test, by a model, showed that a void then refused an accepted, persisted update: after a 200-fold growth, one site
+sent 200, three sent 1, and the replay met the lower limit. The cap also missed sites that returned from a break in that round. It was removed: the factor and
+the active sites' median again come from the parent's ledger alone.
+
+The ordinary median, and the scaled one between those bounds, still include the open round's norms. So a void can refuse an accepted update without any drift: of four sites at 1,
+one sends 90 and three then send 0.5. Release 0.3.0 also judges a resent update again. `tests/known_issues/test_resent_updates.py` has the case; no fix was tried.
 
 `python -m tests.coordinator.norm_histories 2000` runs both rules on 2,000 random histories of 100 rounds, with six patterns of participation and six
 learning rate schedules. In some, every active site is faulty, which neither rule can stop for long.
@@ -70,7 +77,7 @@ in one history, a growth is admitted a round later, because one of the three sit
 - A single site's sudden growth beyond the limit has the norms of a lasting fault, and stays refused for good.
 - A 1,000-fold fault after a 1,000-fold decay has the norms of a schedule that starts again, and stays admitted.
 - A fault that arrives first in the round in which a 20-fold growth ends has the norm of a 50-fold growth, and stays admitted, as without absent sites. Only a review
-  that voids the round could refuse it later; that was not built.
+  that voids the round could refuse it later; that was not built. One that arrives last could be told apart, but is admitted too, since the failed attempt above was removed.
 - Ledgers below feature level 3 have no histories, so a change from before the upgrade gives no drift.
 - In the first 24 rounds, absent sites look like slow ones, and the limit is that of release 0.3.0.
 

@@ -2,9 +2,11 @@
 
 import pytest
 
+from blockfed.model.config import Settings
 from blockfed.model.ledger import Ledger
+from blockfed.server.coordinator.guard import Guard
 from tests.coordinator.norm_histories import GuardedBlock, compare_rules
-from tests.coordinator.test_guard import BLOCK
+from tests.coordinator.test_guard import BLOCK, LAYOUT, create_update
 
 
 def create_block(site_count=9, idle_round_count=100, **options):
@@ -17,6 +19,21 @@ def create_block(site_count=9, idle_round_count=100, **options):
 
 def commit_rounds(block, norms, round_count):
     return [block.commit_round(norms) for _ in range(round_count)]
+
+
+def find_refusals_after_void(block, norms):
+    """Accept `norms` in order, and return the sites refused when the same guard gets them again."""
+    guard, refused_sites = Guard(LAYOUT, block.ledger), set()
+    guard.set_sites(block.sites)
+    for is_resent in (False, True):
+        for index, norm in norms.items():
+            update = create_update(str(index), norm=norm)
+            guard.add_update(update)
+            if guard.judge_updates({update.site: update}, Settings(), 3).refusals:
+                if not is_resent:
+                    pytest.fail(f"site {index} is refused before the void")
+                refused_sites.add(index)
+    return refused_sites
 
 
 @pytest.mark.parametrize("active_count", [3, 4])
@@ -163,11 +180,23 @@ def test_old_history_does_not_prevent_the_growth_of_the_remaining_site():
     assert not any(block.commit_round([2**index]) for index in range(20))
 
 
-def test_return_to_the_median_ends_a_growth_in_the_same_round():
+def test_accepted_update_survives_a_void_in_the_round_in_which_a_growth_ends():
+    block = create_block(10)
+    commit_rounds(block, [200] * 4, 6)
+
+    assert find_refusals_after_void(block, {3: 200, 0: 1, 1: 1, 2: 1}) == set()
+
+
+@pytest.mark.parametrize("has_staggered_return", [False, True])
+def test_return_to_the_median_ends_a_growth_in_the_next_round(has_staggered_return):
     block = create_block(10)
     commit_rounds(block, [20] * 4, 5)
+    if has_staggered_return:
+        block.commit_idle_rounds(26)
+        block.commit_round([20])
+    block.commit_round({1: 1, 2: 1, 3: 1})
 
-    assert block.commit_round([1, 1, 1, 1000]) == {3}
+    assert block.commit_round({1: 1, 2: 1, 3: 1, 0: 1000}) == {0}
 
 
 @pytest.mark.parametrize("fault", [{"buffer_norm": 1000}, {"count": 10**9}], ids=str)

@@ -28,7 +28,9 @@ from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, st
         pytest.param(
             False,
             marks=pytest.mark.xfail(
-                strict=True, reason="a leader of release 0.2.0 stores nothing about a lost worker"
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a leader of release 0.2.0 stores nothing about a lost worker",
             ),
         ),
     ],
@@ -68,7 +70,9 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(has_observat
             False,
             1,
             marks=pytest.mark.xfail(
-                strict=True, reason="a snapshot of release 0.3.0 lists no workers"
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="a snapshot of release 0.3.0 lists no workers",
             ),
         ),
     ],

@@ -1,11 +1,11 @@
-"""Histories in which the guard's inputs are those of another history with the opposite verdict."""
+"""Histories with absent sites in which the guard's verdict is wrong."""
 
 import pytest
 
 from tests.coordinator.test_norm_drift import commit_rounds, create_block
 
 pytestmark = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a fault and an honest update have the same norms"
+    strict=True, raises=AssertionError, reason="the guard cannot tell a fault from a drift"
 )
 
 
@@ -20,11 +20,30 @@ def test_1000_fold_fault_is_refused_after_a_1000_fold_decay():
     assert block.commit_round([0.001, 0.001, 0.001, 1]) == {3}
 
 
-def test_1000_fold_fault_is_refused_if_it_arrives_first_after_a_20_fold_growth_has_ended():
-    block = create_block()
+@pytest.mark.parametrize("order", [(0, 1, 2, 3), (1, 2, 3, 0)], ids=["first", "last"])
+@pytest.mark.parametrize("has_staggered_return", [False, True])
+def test_1000_fold_fault_is_refused_in_the_round_in_which_a_20_fold_growth_ends(
+    has_staggered_return, order
+):
+    block = create_block(10)
     commit_rounds(block, [20] * 4, 5)
+    if has_staggered_return:
+        block.commit_idle_rounds(26)
+        block.commit_round([20])
 
-    assert block.commit_round([1000, 1, 1, 1]) == {0}
+    assert block.commit_round({index: 1 if index else 1000 for index in order}) == {0}
+
+
+def test_refused_norm_starts_no_history_after_an_update_of_another_block():
+    block = create_block(10, idle_round_count=0)
+    block.commit_round({9: 90}, count=10**9)
+    block.commit_round([1] * 9)
+    counted_bases = block.ledger.last_counted_bases | {"9": block.number}  # in another block
+    block.ledger = block.ledger.replace(last_counted_bases=counted_bases)
+    block.commit_idle_rounds(26)
+    commit_rounds(block, [20] * 3, 5)
+
+    assert block.commit_round({9: 1000}) == {9}
 
 
 def test_sudden_200_fold_growth_of_a_single_site_is_accepted():

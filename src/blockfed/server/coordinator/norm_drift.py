@@ -115,12 +115,9 @@ class DriftCorrection:
             else (initial_norms.get(site) or norm) * drift.factor
             for site, norm in norms.items()
         ]
-        # Sites that only return to the median show no change of the others' norms. This round's
-        # norms may be a shared fault, so they can withdraw a growth, but not a decay.
+        # Sites that only return to the median show no change of the others' norms.
         parent_norms = [parent.latest_norms[block][site] for site in active_sites]
-        current_norms = [norms[site] for site in active_sites if site in norms]
         low, high = sorted((median, compute_median(parent_norms, 1) or median))
-        high = min(high, max(median, compute_median(current_norms, 1) or high))
         if len(active_sites) < MIN_SAMPLE_COUNT:  # the first site to return may be the faulty one
             history_norms = [parent.latest_norms[block][site] for site in drift.histories]
             low = min(low, compute_median(history_norms, 1) or low)
