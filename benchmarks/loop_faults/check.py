@@ -1,7 +1,7 @@
-"""Checks that no step counts twice, and that SIGKILL or a documented rule explains each lost one.
+"""Checks that a step counts once with its documented factor, or that a documented rule drops it.
 
-Only the versions, the ledgers, the faults, the sites' actions and their modules' values are
-evidence. Warnings are not.
+Only the versions, the ledgers, the faults, the sites' actions and the values of their modules and
+progress files are evidence. Warnings are not.
 """
 
 import json
@@ -9,13 +9,14 @@ import math
 import sys
 import tomllib
 from collections import Counter, defaultdict
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+import safetensors.torch
 from safetensors.numpy import load_file
 
 from benchmarks.loop_faults.site_jobs import (
-    BFLOAT16_SITES,
     MODALITIES,
     RARE_SITE_COUNT,
     SITE_COUNT,
@@ -23,6 +24,7 @@ from benchmarks.loop_faults.site_jobs import (
 )
 
 MAX_STALENESS = 8
+FACTOR_TOLERANCE = 0.001  # relative; masking rounds the values
 FAULT_DELAY_SECONDS = 0.5  # from the time of a partition in the log until it is in effect
 NO_STEP = {"limited": ()}  # SIGKILL came before the step's event
 
@@ -40,6 +42,7 @@ class Run:
         self.extensions = {x["number"] for x in self.faults if x["kind"] == "extend"}
         self.shares = {(x["version"], x["block"], x["site"]): x["share"] for x in rows}
         self.commits = {x["update_id"]: x["version"] for x in rows}
+        self.update_ids = {(x["site"], x["base_version"]): x["update_id"] for x in rows}
 
     def count_rounds(self, first, last):
         return last - first - sum(first < number <= last for number in self.extensions)
@@ -76,13 +79,70 @@ class BlockHistory:
             share = self.run.shares.get((number, self.block, self.site)) or math.nan
             for step in map(int, np.flatnonzero(delta)):
                 factor = delta[step] / share
-                is_valid = 0 < factor < 1.001 and abs(math.remainder(math.log2(factor), 1)) < 0.01
+                expected = self.compute_expected_factor(step, number)
+                is_valid = math.isclose(factor, expected, rel_tol=FACTOR_TOLERANCE)
                 is_limited = step in self.steps and self.block in self.steps[step]["limited"]
                 if step in factors or is_limited or not is_valid:
-                    violations.append(f"{self.site} {self.block} {step=} {number=} {factor=}")
+                    details = f"{step=} {number=} {factor=} {expected=}"
+                    violations.append(f"{self.site} {self.block} {details}")
                 factors[step] += factor
                 self.counted_versions[step] = number
         return factors
+
+    def compute_expected_factor(self, step, number):
+        """Each move to another base halves a step, unless the block is kept.
+
+        Return NaN if version `number` has no update that holds `step`.
+        """
+        factor, is_in_first_job = 1, step in self.steps
+        first = self.steps.get(step, {"time": 0, "base": math.inf})  # SIGTERM preceded its event
+        base = first["base"]
+        for event in (x for x in self.events if x["time"] > first["time"]):
+            is_in_first_job = is_in_first_job and event["type"] != "exit"
+            # A later job's merge has no effect until that job offers or saves its result.
+            is_merge = event["type"] == "merge" and is_in_first_job
+            is_offer = event["type"] == "update" and step in event["steps"].get(self.modality, ())
+            if not (is_merge or is_offer or self.is_saved(step, event)):
+                continue
+            # A job that starts during a pending update may merge the version that it entered with.
+            if (is_merge or event["base"] > base) and not self.is_kept(event):
+                factor /= 2
+            base = event["base"]
+            if is_offer and self.run.commits.get(event["id"]) == number:
+                return factor
+        return math.nan
+
+    def is_saved(self, step, event):
+        return event["type"] == "exit" and step in event["in_file"].get(self.modality, ())
+
+    def is_kept(self, event):
+        """Return whether the last update's held progress remains valid at the base of `event`."""
+        index = sum(x["time"] < event["time"] for x in self.updates)
+        if not 0 < index < len(self.updates):
+            return False
+        offer, following = self.updates[index - 1 : index + 1]
+        is_repeated = self.has_common_steps(offer, following)  # otherwise its loss needs a cause
+        return is_repeated and self.is_hold_valid(offer, self.find_first_base(offer), event["base"])
+
+    def has_common_steps(self, update, other):
+        steps = set(update["steps"].get(self.modality, ()))
+        return not steps.isdisjoint(other["steps"].get(self.modality, ()))
+
+    def is_hold_valid(self, offer, first_base, base):
+        return (
+            self.is_unchanged(offer["base"], base)
+            and self.run.count_rounds(first_base, base) <= MAX_STALENESS
+            and not self.run.has_rollback(first_base, base)
+        )
+
+    def find_first_base(self, offer):
+        """Held progress is as old as the first update of its unbroken sequence of offers."""
+        first_base = self.updates[0]["base"]
+        for previous, update in pairwise(self.updates[: self.updates.index(offer) + 1]):
+            is_repeated = self.has_common_steps(previous, update)
+            if not (is_repeated and self.is_hold_valid(previous, first_base, update["base"])):
+                first_base = update["base"]
+        return first_base
 
     def explain_loss(self, step):
         event = self.steps[step]
@@ -105,10 +165,15 @@ class BlockHistory:
         next_steps = (x for x in self.steps.values() if x["time"] > start_time)
         end_time = next(next_steps, following)["time"]  # the module no longer held it then
         between = [x for x in self.events if start_time < x["time"] < end_time]
-        if any(x["type"] == "SIGKILL" for x in between):
-            return "SIGKILL"
+        # An update in the outbox survives SIGKILL, but the progress of its held blocks does not.
+        is_in_outbox = offers and last["id"] not in self.run.commits
+        for other in () if is_in_outbox else between:
+            if other["type"] == "SIGKILL":
+                return "SIGKILL after a held update" if offers else "SIGKILL before an update"
+            if other["type"] in ("update", "exit") and not self.is_saved(step, other):
+                break  # the step was already lost
         for other in () if offers else between:
-            if other["type"] == "start":
+            if other["type"] in ("update", "start"):
                 break
             if other["type"] == "exception" and other["base"] == event["base"]:
                 return "an exception before the next snapshot or merge"
@@ -210,30 +275,43 @@ class BlockHistory:
     def explain_hold(self, offer, following):
         if not self.is_unchanged(offer["base"], following["base"]):
             return "held, and changed by other sites"
-        # The block's progress is as old as the first update of its unbroken sequence of offers.
-        first_base, steps = offer["base"], set(offer["steps"][self.modality])
-        for other in reversed(self.updates[: self.updates.index(offer)]):
-            if steps.intersection(other["steps"].get(self.modality, ())):
-                first_base = other["base"]
+        first_base = self.find_first_base(offer)
         is_expired = self.run.count_rounds(first_base, following["base"]) > MAX_STALENESS
         return "held for over max_staleness rounds" if is_expired else None
 
 
 def check_private_block(directory, index, events, violations):
+    """SIGKILL may undo only the steps since its job's last snapshot, merge or round."""
     path = directory / "cluster" / "sites" / f"site-{index}" / "private.safetensors"
-    values = load_file(path)["local.weight"][index] if index not in BFLOAT16_SITES else None
-    is_killed = False  # the job of the event
-    for event in reversed(events if values is not None else ()):
-        is_killed = event["type"] == "SIGKILL" or (is_killed and event["type"] != "start")
-        if event["type"] == "step" and values[event["step"]] != 1 and not is_killed:
-            violations.append(f"site-{index}: private step {event['step']} is lost")
+    values = safetensors.torch.load_file(path)["local.weight"][index].tolist()
+    may_be_lost, later_base = False, None
+    for event in reversed(events):
+        if event["type"] in ("SIGKILL", "exit", "snapshot", "merge"):
+            may_be_lost, later_base = event["type"] == "SIGKILL", None
+        elif event["type"] == "step":
+            may_be_lost = may_be_lost and later_base in (None, event["base"])
+            step, later_base = event["step"], event["base"]
+            if values[step] != 1 and not (may_be_lost and values[step] == 0):
+                violations.append(f"site-{index}: private {step=} has value={values[step]}")
+
+
+def read_events(directory, index, run):
+    """If SIGKILL came between an update's write to the outbox and its event, add that event."""
+    lines = (directory / f"site-{index}.jsonl").read_text().splitlines()
+    events = list(map(json.loads, lines))
+    known_ids = {None, *(x["id"] for x in events if x["type"] == "update")}
+    update_times = {x["time"] for x in events if x["type"] == "update"}
+    encodings = [x for x in events if x["type"] == "encoding" and x["time"] not in update_times]
+    for base, event in {x["base"]: x for x in encodings}.items():
+        if (update_id := run.update_ids.get((f"site-{index}", base))) not in known_ids:
+            events.append(event | {"type": "update", "id": update_id})
+    return sorted(events, key=lambda event: event["time"])
 
 
 def check_run(directory):
     run, violations, totals = Run(directory), [], Counter()
     for index in range(SITE_COUNT):
-        lines = (directory / f"site-{index}.jsonl").read_text().splitlines()
-        events = sorted(map(json.loads, lines), key=lambda event: event["time"])
+        events = read_events(directory, index, run)
         totals.update(x["type"] for x in events if x["type"] not in ("log", "step"))
         is_signalled = False  # then a rank may find that the other has exited
         for event in events:

@@ -17,11 +17,15 @@ from pathlib import Path
 import numpy as np
 import torch
 import torch._dynamo.comptime  # imported once, before the forks
+from safetensors import safe_open
 from torch import distributed, nn
 
 from blockfed import Client
 from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.merger import Merger
+from blockfed.torch.progress import PROGRESS_FILE_NAME, RECORD_KEY
 from blockfed.torch.quantized import UnchangedArrays
+from blockfed.torch.session import SiteSession
 
 STEP_CAPACITY, SITE_COUNT, RARE_SITE_COUNT = 8000, 6, 4
 MASTER_SITES, DDP_SITES, BFLOAT16_SITES = {1, 3}, {2, 3}, {1, 3, 4}
@@ -60,6 +64,7 @@ class Site(logging.Handler):
         self.step_path.touch()
         self.random = random.Random()  # ranks must draw alike, and the client uses the global one
         self.step = 0  # the next one
+        self.snapshot_time = None
         self.counts = build_example_counts(index)
 
     def emit(self, record):
@@ -82,13 +87,42 @@ class Site(logging.Handler):
                 reference = UnchangedArrays(schema, base, [key])[key][self.index]
                 change = tensors[key][self.index].astype(np.float32) - reference
                 steps[name] = np.flatnonzero(np.abs(change) > 0.005).tolist()
-            started_at = time.time()
+            fields = {"steps": steps, "base": base.number, "time": self.snapshot_time}
+            self.record_event("encoding", **fields)
             submission = start_update(client, base, tensors, example_counts, **options)
-            fields = {"id": submission.update_id, "base": base.number, "time": started_at}
-            self.record_event("update", steps=steps, **fields)
+            self.record_event("update", id=submission.update_id, **fields)  # it is in the outbox
             return submission
 
         Client.start_update = record_update
+
+    def observe_snapshots_and_merges(self):
+        """Both run on the training thread, so their order among the steps is exact."""
+        prepare_update, prepare_merge = SiteSession.prepare_update, Merger.prepare_merge
+
+        def record_snapshot(*arguments):
+            update = prepare_update(*arguments)
+            self.record_event("snapshot")
+            self.snapshot_time = time.time()
+            return update
+
+        def record_merge(merger):
+            if (number := prepare_merge(merger)) is not None:
+                self.record_event("merge", base=number)
+            return number
+
+        SiteSession.prepare_update, Merger.prepare_merge = record_snapshot, record_merge
+
+    def record_exit(self):
+        """Record the base and the steps of the progress file that the job has left."""
+        base, steps = None, {}
+        if (path := self.directory / PROGRESS_FILE_NAME).exists():
+            with safe_open(path, "pt") as file:
+                base = json.loads(file.metadata()[RECORD_KEY])["base"]["number"]
+                keys = file.keys()
+                for name in MODALITIES:
+                    if (key := f"module/{name}.weight") in keys:
+                        steps[name] = list_recent_steps(file.get_tensor(key)[self.index], self.step)
+        self.record_event("exit", base=base, in_file=steps)
 
     def run_job(self, rank_count, is_last):
         model = module = Model(self.index).to(
@@ -165,6 +199,7 @@ class Site(logging.Handler):
         self.random.seed(seed)
         logging.getLogger("blockfed").addHandler(self)
         self.observe_updates()
+        self.observe_snapshots_and_merges()
         try:
             if rank_count > 1:
                 store = f"file://{self.run_directory}/store-{seed}"
@@ -191,6 +226,7 @@ class Site(logging.Handler):
                     os.kill(process_id, number)
                 self.record_event("hang" if is_hung else number.name)
             time.sleep(0.05)
+        self.record_exit()
         time.sleep(random.choice([0, 0, 0.5, 2, 5]))
 
 
