@@ -90,13 +90,13 @@ class BlockHistory:
         return factors
 
     def compute_expected_factor(self, step, number):
-        """Each move to another base halves a step, unless the block is kept.
+        """Each move to another base halves a step, unless the block is kept or has expired.
 
         Return NaN if version `number` has no update that holds `step`.
         """
         factor, is_in_first_job = 1, step in self.steps
         first = self.steps.get(step, {"time": 0, "base": math.inf})  # SIGTERM preceded its event
-        base = first["base"]
+        base, offer = first["base"], None  # `offer` has the step as held progress
         for event in (x for x in self.events if x["time"] > first["time"]):
             is_in_first_job = is_in_first_job and event["type"] != "exit"
             # A later job's merge has no effect until that job offers or saves its result.
@@ -106,8 +106,9 @@ class BlockHistory:
                 continue
             # A job that starts during a pending update may merge the version that it entered with.
             if (is_merge or event["base"] > base) and not self.is_kept(event):
-                factor /= 2
-            base = event["base"]
+                is_expired = offer and self.is_expired(offer, event["base"])
+                factor, offer = 0 if is_expired else factor / 2, None
+            base, offer = event["base"], event if is_offer else offer
             if is_offer and self.run.commits.get(event["id"]) == number:
                 return factor
         return math.nan
@@ -134,6 +135,9 @@ class BlockHistory:
             and self.run.count_rounds(first_base, base) <= MAX_STALENESS
             and not self.run.has_rollback(first_base, base)
         )
+
+    def is_expired(self, offer, base):
+        return self.run.count_rounds(self.find_first_base(offer), base) > MAX_STALENESS
 
     def find_first_base(self, offer):
         """Held progress is as old as the first update of its unbroken sequence of offers."""
@@ -275,8 +279,7 @@ class BlockHistory:
     def explain_hold(self, offer, following):
         if not self.is_unchanged(offer["base"], following["base"]):
             return "held, and changed by other sites"
-        first_base = self.find_first_base(offer)
-        is_expired = self.run.count_rounds(first_base, following["base"]) > MAX_STALENESS
+        is_expired = self.is_expired(offer, following["base"])
         return "held for over max_staleness rounds" if is_expired else None
 
 
