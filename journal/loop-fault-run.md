@@ -42,3 +42,40 @@ The old checker also reported 4 steps that had joined a held block at a merge, a
 | 200, 4 | 83 | No violation |
 | 170, 5, masked | 67 | No violation |
 | 100, 3, with a seeded bug: held rounds do not raise the limit | 54 | 334 lost steps. The old checker excuses all of them. |
+
+## Exact factors and SIGKILL
+
+A fourth review, by a model, found three more gaps. The sites now also record each snapshot and merge, and the progress file that each job leaves.
+
+| Subject | Rule |
+|---|---|
+| SIGKILL | It excuses steps that are in no update, and the held blocks of an update that a ledger lists. An update that is missing from the ledgers needs another cause. |
+| Factor | A step's factor is computed: each move to another base halves it, unless its block is kept. Expired held progress must not count. The tolerance is 0.1%. |
+| Private steps | Only those since the killed job's last snapshot, merge or round may be missing. The bfloat16 sites are now checked too. |
+
+These mutations were applied to the history of the run with seed 2 below.
+
+| Mutation | Steps | Accepted before | Accepted now |
+|---|---|---|---|
+| A step's update is lost from the outbox, and SIGKILL follows | 3,795 | 3,788 | 166, each for a rollback, a freeze or a removed modality at that time |
+| A step is missing from its first update | 3,795 | 62 | 32, for a freeze or a removed modality |
+| Every factor is halved | 3,795 | 3,795 | 0 |
+| Every factor is doubled | 3,795 | 1,666 | 0 |
+| Every private step is lost | 2,937 | 1,435 | 1 |
+
+Each run took 200 s, on an overloaded machine. For two of them, a copy of `site_jobs.py` chose SIGKILL and SIGTERM equally often, instead of 1 to 8.
+
+| Commit | Seed | Settings | SIGKILLs | Versions | Result |
+|---|---|---|---|---|---|
+| 3c560be | 2 | | 3 | 84 | No violation |
+| 3c560be | 4 | `max_local_epochs = 0.15` | 3 | 84 | No violation |
+| 3c560be | 6 | More SIGKILLs | 33 | 90 | No violation |
+| 4f28549 | 3 | `max_local_epochs = 0.15`, more SIGKILLs | 28 | 83 | No violation |
+| 4f28549 | 5 | `max_local_epochs = 0.15`, masked | 4 | 83 | **6 expired steps counted half, and 5 steps were lost**, in one block of one site |
+
+The last result is an [open bug](../docs/known-issues.md#training-loops), which 0.3.0 has too. After SIGTERM, `join_federation` saves a held block's progress and the round's steps as one
+change from the base. When the hold expires, the next job carries half of that whole change. Its 12 examples exceeded the limit of 10.5, so all but the first step of that round were left out.
+A fix needs the held values in the file, apart from the later steps. None was tried.
+
+The old checker reports the 5 lost steps too. The first version of the factor rule accepted the 6 expired ones as carried progress, and was tightened after that run; the table has the final checker's results.
+Held progress that SIGTERM saved with later steps is also halved if other sites change the block. The checker accepts that, because [pytorch.md](../docs/pytorch.md#the-loop) states it.
