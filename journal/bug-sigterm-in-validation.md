@@ -55,5 +55,7 @@ and `test_sigterm_before_submit_keeps_the_restored_epoch`.
 
 **Unusual layouts.** An independent test, by a model, found that the backup raised for conjugate tensors and strided tensors of one element. Tests: `test_tensor_layouts.py`.
 
-**A logging callback.** Another such test found that any earlier callback with `on_validation_start` and `on_exception` disabled the backup. It is now skipped only if the weights
-have changed between the validation's first batch and this callback's `on_exception`. Test: `test_earlier_callback_without_an_edit_does_not_disable_the_backup`.
+**A logging callback (open).** Another such test found that any earlier callback with `on_validation_start` and `on_exception` disables the backup.
+A fix skipped the backup only if the trained parameters had changed between the validation's first batch and `on_exception`. It was undone: the backup then overwrote buffers and
+frozen parameters that such a callback had restored, so a validation's `running_mean` was committed, 540 units for 40. Comparing every tensor of the backup was not tried.
+Tests: `test_callback_without_an_edit_does_not_disable_the_backup` and `test_backup_keeps_values_that_a_callback_restored`.

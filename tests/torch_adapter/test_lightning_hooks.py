@@ -188,14 +188,60 @@ class LoggingCallback(lightning.pytorch.Callback):
     on_exception = on_validation_start
 
 
-def test_earlier_callback_without_an_edit_does_not_disable_the_backup(federation, loader):
+NO_BACKUP = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may undo an edit")
+
+
+@pytest.mark.parametrize("index", [pytest.param(0, marks=NO_BACKUP), 1])
+def test_callback_without_an_edit_does_not_disable_the_backup(federation, loader, index):
     trainer = build_trainer(federation.enroll_site())
-    trainer.callbacks.insert(0, LoggingCallback())
+    trainer.callbacks.insert(index, LoggingCallback())
     with pytest.raises(SystemExit):
         trainer.fit(SwappingModule(), loader, loader)
     federation.commit_updates()
 
     assert federation.fetch_values("common", 3) == [1, 1, 1]
+
+
+class BufferSwappingCallback(lightning.pytorch.Callback):
+    def on_validation_start(self, trainer, module):
+        module.network.running_mean += 1
+
+    def on_validation_end(self, trainer, module, *_):
+        module.network.running_mean -= 1
+
+    on_exception = on_validation_end
+
+
+class MergingCallback(lightning.pytorch.Callback):
+    def on_validation_start(self, trainer, module):
+        self.base = module.network.local.detach().clone()
+        module.network.local.data += module.network.common.data
+
+    def on_validation_end(self, trainer, module, *_):
+        module.network.local.data.copy_(self.base)
+
+    on_exception = on_validation_end
+
+
+@pytest.mark.parametrize("callback_class", [BufferSwappingCallback, MergingCallback])
+def test_backup_keeps_values_that_a_callback_restored(federation, loader, callback_class):
+    trainer, module = build_trainer(federation.enroll_site()), TerminatedValidationModule()
+    trainer.callbacks.insert(0, callback_class())
+    if callback_class is MergingCallback:  # the backup then includes frozen parameters
+        trainer.callbacks.append(lightning.pytorch.callbacks.WeightAveraging())
+    module.network.register_buffer("running_mean", torch.zeros(1), persistent=False)
+    module.network.local.requires_grad_(False)
+
+    def shift_base(*_):  # a base that equals the version would be reset at the exit
+        module.network.local.data.fill_(2)
+
+    module.on_train_batch_start = shift_base
+    with pytest.raises(SystemExit):
+        trainer.fit(module, loader, loader)
+    federation.commit_updates()
+
+    assert module.network.running_mean.tolist() == [0]
+    assert module.network.local[:3].tolist() == [2, 2, 2]
 
 
 FROZEN_EDIT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may be a merge")

@@ -9,7 +9,7 @@ import transformers
 from safetensors.torch import load_file
 from schedulefree import AdamWScheduleFree, ScheduleFreeWrapper
 
-from blockfed.torch import join_continuously
+from blockfed.torch import StaleWeightsError, join_continuously
 from blockfed.torch.hugging_face import FederationCallback
 from tests.torch_adapter.step_model import TIMEOUT
 from tests.torch_adapter.test_program_edits import (
@@ -140,12 +140,30 @@ def run_trainer(model, output_directory, step_count, callbacks, is_resumed=False
     return trainer
 
 
-def test_trainer_jobs_that_end_with_an_evaluation_equal_one_run(tmp_path):
+class TrainingModeCallback(transformers.TrainerCallback):
+    """The workaround in docs/known-issues.md."""
+
+    def on_train_begin(self, *_, optimizer, **__):
+        optimizer.train()
+
+    on_train_end = on_train_begin
+
+
+EVALUATION_MODE = pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the exit reads the weights in evaluation mode"
+)
+
+
+@pytest.mark.parametrize("has_workaround", [pytest.param(False, marks=EVALUATION_MODE), True])
+def test_trainer_jobs_that_end_with_an_evaluation_equal_one_run(tmp_path, has_workaround):
     with EditFederation(tmp_path, ConstantGradientModel(), 1, PRIVATE_BLOCKS) as federation:
         for step_count in (100, 150):
             callbacks = [FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)]
-            model = ConstantGradientModel()
-            run_trainer(model, tmp_path / "output", step_count, callbacks, step_count > 100)
+            if has_workaround:
+                callbacks.insert(0, TrainingModeCallback())
+            model, is_resumed = ConstantGradientModel(), step_count > 100
+            trainer = run_trainer(model, tmp_path / "output", step_count, callbacks, is_resumed)
+            trainer.optimizer.eval()
             steps = federation.commit_steps()
 
     start = (reference := ConstantGradientModel()).weight.detach().clone()
@@ -168,6 +186,48 @@ def test_trainer_sends_an_edit_after_its_last_evaluation_unchanged(tmp_path):
         run_trainer(model, tmp_path / "output", 50, [PruningCallback(), callback])
 
         assert torch.allclose(federation.commit_steps()["weight"][0], -start[0] / STEP_SIZE)
+
+
+def test_resumed_trainer_with_a_final_edit_steps_forward(tmp_path):
+    committed_steps = []
+    with EditFederation(tmp_path, ConstantGradientModel(), 1, PRIVATE_BLOCKS) as federation:
+        for step_count in (100, 150):
+            callback = FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)
+            model, callbacks = ConstantGradientModel(), [PruningCallback(), callback]
+            run_trainer(model, tmp_path / "output", step_count, callbacks, step_count > 100)
+            committed_steps.append(federation.commit_steps()["weight"][1:].mean())
+
+    assert committed_steps[1] - committed_steps[0] == pytest.approx(25, abs=0.3)
+
+
+FALSE_JUMP = pytest.mark.xfail(raises=StaleWeightsError, strict=True, reason="it counts as a jump")
+
+
+@pytest.mark.parametrize("extra_step_count", [0, pytest.param(3, marks=FALSE_JUMP)])
+def test_first_step_toward_a_resumed_checkpoint_is_not_stale(tmp_path, extra_step_count):
+    model, optimizer = create_trainer(200)
+    optimizer.train()
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        take_steps(model.weight, extra_step_count, optimizer)  # only the checkpoint has them
+        directory = federation.site_directory
+        with join_continuously(
+            model, directory, COUNTS, steps_per_round=1, timeout=TIMEOUT
+        ) as site:
+            take_steps(model.weight, 1, optimizer)
+            site.finish_step()
+
+        assert federation.commit_steps()["weight"].mean() == pytest.approx(0.55, abs=0.05)
+
+
+def test_optimizer_state_may_hold_a_counter(tmp_path):
+    with EditFederation(tmp_path, model := create_model(weight=(16, 16))) as federation:
+        optimizer = torch.optim.SGD(model.parameters(), STEP_SIZE)
+        optimizer.state["step"] = 0
+        with enter_round(model, federation.site_directory) as training_round:
+            take_steps(model.weight, 5, optimizer)
+            training_round.submit(COUNTS)
+
+        assert federation.commit_steps()["weight"].mean() == pytest.approx(5, abs=0.05)
 
 
 def test_wrapper_with_a_low_momentum_is_not_stale(tmp_path):

@@ -44,11 +44,6 @@ def compute_checksum(tensor: torch.Tensor) -> torch.Tensor:
     return values.view(dtype).sum(dtype=dtype)
 
 
-def compute_trained_checksums(model: torch.nn.Module) -> list[int]:
-    parameters = (parameter for parameter in model.parameters() if parameter.requires_grad)
-    return [int(compute_checksum(get_local_values(parameter))) for parameter in parameters]
-
-
 def get_dtype_name(dtype: torch.dtype) -> str:
     """Return the safetensors name of `dtype`, or PyTorch's name if blockfed does not support it."""
     names = {f"torch.{numpy_name}": name for name, numpy_name in NUMPY_NAMES.items()}

@@ -115,7 +115,6 @@ class ContinuousSite:
         self._holds_whole_version = False
         self._is_exit_shared = False  # every rank leaves the block after the same step
         self._exit_started_at: float | None = None
-        self._prepare_exit: Callable[[], object] = lambda: None  # precedes its read of the module
 
     @termination.defer_exit()
     def finish_step(
@@ -234,7 +233,6 @@ class ContinuousSite:
             self._end_early(BlockfedError("finish_step has failed"))
             return
         self._is_ready, timeout = False, self._compute_exit_timeout()
-        self._prepare_exit()
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
         self._gather_counted_state()
@@ -258,7 +256,6 @@ class ContinuousSite:
                     self._merger.log_dropped_steps(f"the job ended with {error!r}")
                 return
             try:
-                self._prepare_exit()
                 if not self._holds_whole_version:
                     self._ranks.gather_after_interruption()
                 if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited

@@ -73,9 +73,9 @@ def preserve_training_state(model: nn.Module) -> Iterator[None]:
     """
     modes = [(module, get_requested_mode(module)) for module in model.modules()]
     buffers = [(module, *item) for module, _ in modes for item in module._buffers.items()]
-    optimizer_modes = [(x, get_optimizer_mode(x)) for x in find_mode_switches(model)]
+    optimizer_modes = [(x, _get_optimizer_mode(x)) for x in find_mode_switches(model)]
     for optimizer, _ in optimizer_modes:
-        set_optimizer_mode(model, optimizer, False)
+        _set_optimizer_mode(model, optimizer, False)
     try:
         yield
     finally:
@@ -86,7 +86,7 @@ def preserve_training_state(model: nn.Module) -> Iterator[None]:
             _restore_buffer(module, name, buffer)
         _restore_modes(modes)
         for optimizer, is_training in optimizer_modes:
-            set_optimizer_mode(model, optimizer, is_training)
+            _set_optimizer_mode(model, optimizer, is_training)
 
 
 def _restore_modes(modes: Iterable[tuple[nn.Module, bool]]) -> None:
@@ -111,11 +111,11 @@ def _restore_buffer(module: nn.Module, name: str, original: Tensor | None) -> No
         module._buffers[name] = original
 
 
-def get_optimizer_mode(optimizer: Any) -> bool:
+def _get_optimizer_mode(optimizer: Any) -> bool:
     return bool(vars(optimizer).get("train_mode", optimizer.param_groups[0].get("train_mode")))
 
 
-def set_optimizer_mode(model: nn.Module, optimizer: Any, is_training: bool) -> None:
-    if get_optimizer_mode(optimizer) != is_training:
+def _set_optimizer_mode(model: nn.Module, optimizer: Any, is_training: bool) -> None:
+    if _get_optimizer_mode(optimizer) != is_training:
         with allow_changes(model):
             optimizer.train() if is_training else optimizer.eval()

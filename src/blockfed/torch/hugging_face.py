@@ -12,20 +12,16 @@ from transformers import Trainer, TrainerCallback, TrainerState, TrainingArgumen
 from blockfed.errors import ConfigurationError
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.failed_runs import open_runs
-from blockfed.torch.trainer_mode import TrainerMode
 
 
 class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[misc]
     """Takes the arguments of `join_continuously`, without the model."""
-
-    _mode: TrainerMode | None = None  # while training runs
 
     def on_train_begin(
         self,
         args: TrainingArguments,
         *_: Any,
         model: nn.Module,
-        optimizer: object = None,
         train_dataloader: object = None,
         **__: Any,
     ) -> None:
@@ -39,10 +35,7 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
             self._batch_size = getattr(train_dataloader, "total_batch_size", None)
         except TypeError:  # its batch sampler has no size
             self._batch_size = None
-        (mode := TrainerMode(model, optimizer)).enter_training_mode()
         self.start_training(model, train_dataloader)
-        assert self.site is not None
-        self._mode, self.site._prepare_exit = mode, mode.enter_training_mode
         open_runs[self._site_directory] = partial(self._end_failed_run, threading.get_ident())
 
     def on_substep_end(
@@ -56,13 +49,7 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
 
     def on_step_end(self, args: TrainingArguments, state: TrainerState, *_: Any, **__: Any) -> None:
         self.on_substep_end(args, state)  # the Trainer omits it for a step's last batch
-        if self._mode:
-            self._mode.record_step()
         self.finish_step()
-
-    def on_evaluate(self, *_: Any, **__: Any) -> None:
-        if self._mode and not self._is_in_site_call:
-            self._mode.record_evaluation()
 
     def on_log(self, *_: Any, logs: dict[str, Any], **__: Any) -> None:
         self.record_metrics(logs)
@@ -73,13 +60,7 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
     def end_training(self, error: BaseException | None = None) -> None:
         if self.site is not None:
             open_runs.pop(self._site_directory, None)
-        mode, self._mode = self._mode, None
-        was_evaluating = mode and mode.is_evaluating
-        try:
-            super().end_training(error)
-        finally:
-            if mode and was_evaluating:
-                mode.enter_evaluation_mode()
+        super().end_training(error)
 
     def _end_failed_run(self, thread_id: int) -> None:
         frame = sys._current_frames().get(thread_id)

@@ -13,7 +13,6 @@ from lightning.pytorch.utilities.exceptions import MisconfigurationException
 from torch import Tensor
 
 from blockfed.errors import BlockfedError
-from blockfed.torch.arrays import compute_trained_checksums
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.examples import convert_step_examples, find_sampler, get_length
 from blockfed.torch.naming import is_sharded_module
@@ -41,8 +40,6 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     _step_count = 0
     _has_warned = False
     _backup: ValidationBackup | None = None  # during a validation
-    _may_copy_edit = False  # that an earlier callback undoes in its `on_exception`
-    _validated_checksums: list[int] | None = None  # only if so
 
     def __init__(
         self,
@@ -97,20 +94,14 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if self.site is None or not self.site._ranks.is_owner or is_sharded_module(pl_module):
             return
         earlier_callbacks = trainer.callbacks[: trainer.callbacks.index(self)]
-        self._may_copy_edit = any(map(_may_undo_own_edit, earlier_callbacks))
-        self._validated_checksums = None
+        if any(map(_undoes_own_edit, earlier_callbacks)):  # the copy would have that edit
+            return
         has_average = any(hasattr(callback, "_swap_models") for callback in trainer.callbacks)
         if has_average or any(map(_has_validation_hook, (pl_module, *trainer.callbacks))):
             try:
                 self._backup = ValidationBackup(self.site._model, self._site_directory, has_average)
             except OSError as error:
                 logger.warning("the weights were not copied before the validation: %s", error)
-
-    def on_validation_batch_start(
-        self, trainer: Trainer, pl_module: LightningModule, *_: Any, **__: Any
-    ) -> None:
-        if self._backup and self._may_copy_edit and self._validated_checksums is None:
-            self._validated_checksums = compute_trained_checksums(pl_module)
 
     def on_validation_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._backup = None
@@ -126,16 +117,10 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
             return
         backup, self._backup = self._backup, None
         try:
-            if backup and not self._was_restored(pl_module):
+            if backup:
                 backup.restore_tensors()
         finally:
             self.end_training(exception)
-
-    def _was_restored(self, module: LightningModule) -> bool:
-        """Return whether an earlier callback may have restored the weights from before its edit."""
-        return self._may_copy_edit and self._validated_checksums != compute_trained_checksums(
-            module
-        )
 
     def _count_sampled_rows(self, trainer: Trainer, batch_index: int) -> int:
         """Return 0 if the number is unknown."""
@@ -180,7 +165,7 @@ def _has_validation_hook(owner: Callback | LightningModule) -> bool:
     return any(map(_is_program_hook, (owner.on_validation_start, owner.on_validation_epoch_start)))
 
 
-def _may_undo_own_edit(callback: Callback) -> bool:
+def _undoes_own_edit(callback: Callback) -> bool:
     return all(map(_is_program_hook, (callback.on_validation_start, callback.on_exception)))
 
 

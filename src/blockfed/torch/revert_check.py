@@ -144,7 +144,8 @@ class RevertCheck:
         is_gradient_step = is_builtin_optimizer(optimizer) and not has_hooks
         # In the step of a ScheduleFreeWrapper's base optimizer, the parameters hold the iterate.
         states = optimizer.state.values() if is_builtin_optimizer(optimizer) else ()
-        is_wrapped = "z" in next(iter(states), ())
+        first_state = next(iter(states), None)
+        is_wrapped = isinstance(first_state, dict) and "z" in first_state
         for sampler in self._samplers.values():
             if is_wrapped:
                 sampler.follows_gradient_step = False
