@@ -50,11 +50,27 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 
 **Rejected, by reasoning.** Stopping the old disks of replicas too: it covers only a return within the snapshots' age, and leaves no leader for `accept-loss`.
 
-**Cost.** A fork suspends the service even if the minority had no change of its own. Until the decision, the majority has no spare voter. The message names the majority's latest version, not the witness's.
+**Cost.** A fork suspends the service even if the minority had no change of its own. Until the decision, the majority has no spare voter.
 
 **A paused replica's revision.** Its store kept the highest revision of the lost history, and refused the replies after the rejoin until etcd had reached it. Revisions are now compared only within one history.
 
 **Tests.** `test_returning_current_replica_suspends_the_outdated_majority`, and the tests of forks in `tests/metadata`. Three tests there had expected the silent rejoin; they now require a refused admission first, and then accept the loss.
+
+## The witness's versions, and a peer of 0.3.0
+
+**Found by** an independent test of the suspension for a fork, by a model.
+- The suspension named the majority's latest version. `accept-loss` with that number committed the witness's numbers again, because the witness reported them only after its admission.
+- A replica of 0.3.0 admitted the witness, which discarded its etcd data. If that replica led, `health` passed without a confirmed setting.
+
+**Fix.** Before each request for admission, a divergent member sends its own fork and its highest version to `/v1/etcd/fork`. It asks only the peers that confirm, which 0.3.0 cannot. An accepted loss must include that version. The number is as of the last read of etcd, because a replica that was only paused can store the new history's records through a vote, and would then raise the number after each acceptance (by the code).
+
+**Cost.** A leader of 0.3.0 still serves without the lost changes, while `health` fails. The suspension can name the majority's number between the exchange of identities and the report. A version that the witness holds only as a candidate is not counted.
+
+**Tests.** `test_suspension_for_a_fork_names_the_highest_version_of_the_witness` and `test_divergent_member_asks_no_peer_of_release_030_for_admission`.
+
+**Unverified leads** of the same test, which nobody has run:
+- A divergent mask node may never be admitted: its peers record the fork, and the mask service has no `accept-loss`.
+- `record_fork` ignores a divergent peer with other founders as one from before a restore. If the majority runs on disks from before the restore instead, it may admit the only current replica.
 
 ## The quorum of five
 

@@ -403,3 +403,39 @@ def test_returning_current_replica_suspends_the_outdated_majority(tmp_path, old_
         run_command(cluster, "health", "--wait=120")
         others[0].kill()
         assert cluster.close_round(timeout=120) == number + 1
+
+
+def test_suspension_for_a_fork_names_the_highest_version_of_the_witness(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+        current, *others = cluster.replicas
+        cluster.close_round()
+        for node in others:
+            copy_disk(node)
+        copy = read_identity(others[0].directory / "disk-copy")
+        cluster.close_round()
+        highest_number = cluster.close_round()
+        wait_until(
+            lambda: (
+                any(current.data_directory.glob(f"versions/{highest_number:08}-*.jsonl"))
+                and read_identity(current.data_directory).seen_generations[copy.disk_id]
+                > copy.generation
+            ),
+            60,
+        )
+        for node in cluster.replicas:
+            node.kill()
+        for node in cluster.workers:
+            erase_worker(node)
+        for node in others:
+            restore_disk(node)
+            node.start()
+        run_command(cluster, "config", "show", "--timeout=150")
+
+        current.start()
+
+        expected = f"replica/{current.name} proves that version {highest_number} "
+        wait_until(lambda: expected in read_health(cluster), 90)
+        with pytest.raises(RequestError, match=f"attested version {highest_number}"):
+            cluster.operator.accept_loss(highest_number - 1, 120)
+        assert not (current.data_directory / "etcd/discarded").exists()
+        assert cluster.operator.accept_loss(highest_number, 120) > highest_number

@@ -8,7 +8,7 @@ import pytest
 from pydantic import Field
 
 from blockfed.concurrency import cancel_tasks
-from blockfed.protocol.errors import RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.server.metadata import divergence, gateway, peers, startup
 from blockfed.server.metadata.etcd import EtcdStore
@@ -251,8 +251,41 @@ def test_fork_is_reported_to_a_member_that_the_divergent_one_cannot_reach(tmp_pa
 
         cluster.start("c")
 
-        await wait_until_async(cluster.supervisors["a"].disk_evidence.find_forks)
-        assert cluster.supervisors["a"].disk_evidence.find_forks() == {"c": 0}
+        evidence = cluster.supervisors["a"].disk_evidence
+        await wait_until_async(evidence.find_forks)
+        assert evidence.find_forks() == {"c": 0}
+        cluster.supervisors["c"].disk_evidence.get_highest_number = lambda: 3
+        await wait_until_async(lambda: evidence.find_forks() == {"c": 3})
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_divergent_member_asks_no_peer_of_release_030_for_admission(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+    handle_report = peers.PeerGroup._handle_fork_report
+    old_groups = []
+
+    async def handle_report_unless_old(group, caller, report):
+        if group in old_groups:
+            raise RequestError(ErrorCode.NOT_FOUND, "no such endpoint")
+        return await handle_report(group, caller, report)
+
+    monkeypatch.setattr(peers.PeerGroup, "_handle_fork_report", handle_report_unless_old)
+
+    async def scenario(cluster):
+        await start_on_old_disks(cluster)
+        old_groups.append(cluster.supervisors["a"]._peers)
+        monkeypatch.setattr(old_groups[0].evidence, "record_fork", lambda *_: None)
+
+        cluster.start("c")
+
+        discarded_directory = tmp_path / "c" / "discarded"
+        await wait_until_async(
+            lambda: discarded_directory.exists() or "diverge" in cluster.get_state("c")
+        )
+        assert not discarded_directory.exists()
+        await accept_forks(cluster, "b", "c")
+        await wait_for_rejoin(cluster, "c")
 
     run_scenario(tmp_path, "abc", scenario)
 

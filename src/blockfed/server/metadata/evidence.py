@@ -1,6 +1,6 @@
 """The disk generations that workers and sites keep on behalf of the etcd supervisors."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from blockfed.concurrency import Signal
 from blockfed.protocol.witnesses import MAX_ATTESTED_DISK_COUNT
@@ -18,6 +18,7 @@ class DiskEvidence:
         self._attested: dict[str, tuple[int, str]] = {}  # by disk ID: (generation, witness)
         self._is_outdated_disk_accepted = False
         self.changed = Signal()
+        self.get_highest_number: Callable[[], int] = lambda: 0  # of the versions on this disk
         self._accepted_number = -1  # the highest number of the latest accepted loss
         # By divergent member: the lowest such number that abandons that member's history.
         self._fork_numbers: dict[str, int] = {}
@@ -45,11 +46,14 @@ class DiskEvidence:
         self.min_generation = min(generation, ABANDONED_GENERATION // 2)
         self._accepted_number = highest_number
 
-    def record_fork(self, own: DiskIdentity, name: str, peer: DiskIdentity) -> None:
+    def record_fork(
+        self, own: DiskIdentity, name: str, peer: DiskIdentity, highest_number: int = 0
+    ) -> None:
         """Record that the member `name`, whose `peer` diverges from `own`, may prove a loss.
 
         Each accepted loss raises the generations, so they show the last one that `peer` has read.
-        Only a later one abandons its history.
+        Only a later one abandons its history. It must include `highest_number`, the highest
+        version on that member's disk.
         """
         is_abandoned = own.seen_generations.get(peer.disk_id, 0) >= ABANDONED_GENERATION
         if is_abandoned or peer.founder_disk_ids != own.founder_disk_ids:
@@ -57,7 +61,7 @@ class DiskEvidence:
         generation = peer.generation
         if own.generation < peer.seen_generations.get(own.disk_id, 0) < ABANDONED_GENERATION:
             generation = max(generation, peer.seen_generations[own.disk_id])
-        number = generation // GENERATIONS_PER_LOST_NUMBER
+        number = max(generation // GENERATIONS_PER_LOST_NUMBER, highest_number)
         if number > self._fork_numbers.get(name, -1):
             self._fork_numbers[name] = number
             self.changed.notify()

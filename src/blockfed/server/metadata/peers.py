@@ -77,7 +77,8 @@ class StateHash(Record):
 
 
 class ForkReport(Record):
-    identities: dict[str, DiskIdentity]  # of the members that diverge from the caller, by name
+    identities: dict[str, DiskIdentity]  # of the members that diverge from the callee, by name
+    highest_numbers: dict[str, int]  # that an accepted loss must include, by name
 
 
 REPORT_FORK = Call("/v1/etcd/fork", {Role.REPLICA}, ForkReport, Empty)
@@ -96,6 +97,7 @@ class PeerGroup:
     ) -> None:
         """Without `can_suspend`, no leader reads `evidence`, so an outdated disk stops instead."""
         self.evidence = DiskEvidence()
+        self._name = name
         self._can_suspend = can_suspend
         self.peer_urls = {member.address.node: member.peer_url for member in members}
         self._addresses = {m.address.node: m.address for m in members if m.address.node != name}
@@ -203,30 +205,48 @@ class PeerGroup:
 
     async def report_forks(self) -> None:
         """Pass on each fork that is not accepted: its member may be unable to reach the leader."""
-        names = self.divergent_names & self.evidence.find_forks().keys()
+        numbers = self.evidence.find_forks()
+        names = self.divergent_names & numbers.keys()
         if not names:
             return
-        report = ForkReport(identities={name: self.latest_identities[name] for name in names})
+        identities = {name: self.latest_identities[name] for name in names}
+        report = ForkReport(identities=identities, highest_numbers=numbers)
+        await self._send_fork_report(self._addresses.keys() - names, report)
+
+    async def _send_fork_report(self, names: set[str], report: ForkReport) -> set[str]:
+        """Return those of `names` that have recorded `report`."""
+        confirmed_names = set[str]()
 
         async def send_report(name: str) -> None:
             with contextlib.suppress(RequestError):
                 address = self._addresses[name]
                 await self._network.call(address, REPORT_FORK, report, EXCHANGE_TIMEOUT_SECONDS)
+                confirmed_names.add(name)
 
-        await run_all(map(send_report, self._addresses.keys() - self.absent_names - names))
+        await run_all(map(send_report, names - self.absent_names))
+        return confirmed_names
 
     async def _handle_fork_report(self, caller: Peer, report: ForkReport) -> Empty:
         self._check_caller(caller)
         own = self._get_identity_file().identity
         for name, peer in report.identities.items():
             if own.is_divergent_from(peer):
-                self.evidence.record_fork(own, name, peer)
+                self.evidence.record_fork(own, name, peer, report.highest_numbers.get(name, 0))
         return Empty()
 
     async def request_admission(self, request: AdmissionRequest) -> tuple[Admission, DiskIdentity]:
-        """Return the admission, and the identity of the peer that has proven a quorum."""
-        names = self.divergent_names
-        names = names if self.is_divergent else self._addresses.keys() - names
+        """Return the admission, and the identity of the peer that has proven a quorum.
+
+        A divergent member asks only the peers that have recorded its fork and its highest version.
+        A peer of release 0.3.0 lacks `REPORT_FORK`, and would admit it without an accepted loss.
+        """
+        names = self._addresses.keys() - self.divergent_names
+        if self.is_divergent:
+            report = ForkReport(
+                identities={self._name: self._get_identity_file().identity},
+                highest_numbers={self._name: self.evidence.get_highest_number()},
+            )
+            names = await self._send_fork_report(self.divergent_names, report)
         name, admission = await self._call_in_order(names, ADMIT_LEARNER, request)
         return admission, self.latest_identities[name]
 

@@ -109,6 +109,7 @@ class Replica:
         self._witnesses = witnesses = WitnessTable(
             attestation_keys, supervisor.disk_evidence if supervisor else None
         )
+        witnesses.disk_evidence.get_highest_number = self._get_highest_known_number
         self.router = router = Router(self._check_peer)
         self.coordinator = Coordinator(
             name,
@@ -246,6 +247,11 @@ class Replica:
     def _find_version_above(self, state: ClusterState) -> VersionId | None:
         version = self._version_before_read
         return version if version and version.number > state.latest.number else None
+
+    def _get_highest_known_number(self) -> int:
+        """As of the last read of etcd: a later vote may have stored another history's records."""
+        versions = self._version_before_read, self.state.latest if self.state else None
+        return max((version.number for version in versions if version), default=0)
 
     async def _scrub_disk(self) -> NoReturn:
         """Reread every file at a limited rate. `_maintain_disk` repairs what is corrupt."""
