@@ -9,4 +9,6 @@ succeeds, and the rejection is raised. Transfers retry it; the check did not.
 
 **Fix.** The check repeats a measurement once, unless it timed out. I left the pool alone, because a retry there would delay every failover.
 
+**Cost,** by an independent test, by a model. The check no longer reports a single reset during a probe, and repeated checks of a faulty link reach the rate limit sooner.
+
 **Test.** `test_site_check_repeats_a_link_probe_once`.

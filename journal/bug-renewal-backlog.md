@@ -16,6 +16,9 @@ The retry of a stored renewal does not queue.
 **Result.** In one run of the same case, at a load average of about 200, 398 sites had renewed after 123 s, at a steady rate. Each round after the rotation had 400 updates,
 and `round pause` then took 1 s.
 
+**A regression,** found by an independent test of that fix, by a model. `site revoke` now overtook a queued renewal, which was then logged and signed.
+The site stayed refused. The write now checks the enrollment again.
+
 **Tests.** `tests/coordinator/test_renewal_backlog.py`.
 
 **The same test's other runs** had 400 clients behind HAProxy, three or five replicas, and 19 faults, with and without secure aggregation. All 54 versions

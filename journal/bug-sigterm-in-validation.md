@@ -49,6 +49,7 @@ apart from code that has not run yet. So do `x += c` for good and `x += c` for a
 **Cost.** `python -m benchmarks.step_overhead 256 60`, alternately on an overloaded machine, gave 93.0 to 96.5% of the step rate without a site for 0.3.0, 89.6 to 93.7% before the
 removed sample, and 89.4 to 93.8% with it. The steps took 14 to 33 ms. On an idle machine, after the removal, three alternating runs of
 `python -m benchmarks.step_overhead 256 100` gave 94.3 to 95.9% for 0.3.0 and 92.4 to 93.9% for b0bb5ca: 0.7 to 1.1 ms against 1.1 to 1.4 ms for each step.
+A later comparison, with steps of 16 to 25 ms, gave 95.1 to 97.0% for 0.3.0 and 93.2 to 94.9% for b450019.
 
 **Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit`, `test_sigterm_keeps_only_a_permanent_merge`, `test_sigterm_undoes_the_swap_of_an_average`
 and `test_sigterm_before_submit_keeps_the_restored_epoch`.

@@ -4,10 +4,12 @@ import asyncio
 import time
 from unittest import mock
 
+import pytest
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from blockfed.concurrency import cancel_tasks
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import SigningRequest
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.server.coordinator.api.certificates import renew_certificate
@@ -38,6 +40,7 @@ class Renewals:
     def start_renewal(self, index):
         expires_at = int(time.time()) + 3600
         peer = Peer(Role.SITE, f"s{index}", f"{index}", key_id=f"old{index}", expires_at=expires_at)
+        self.state_store.sites[peer.name] = mock.Mock(credential_id=peer.credential_id)
         renewal = renew_certificate(self._authority, self._context, peer, self._request)
         return asyncio.create_task(renewal)
 
@@ -73,5 +76,20 @@ def test_renewals_of_disconnected_callers_leave_the_queue():
         await asyncio.wait_for(renewals.start_renewal(SITE_COUNT), 2 * WRITE_SECONDS)
 
         assert renewals.state_store.state.key_replacements.keys() == {"old0", f"old{SITE_COUNT}"}
+
+    run_in_virtual_time(run_scenario())
+
+
+def test_site_that_is_revoked_while_it_waits_gets_no_certificate():
+    async def run_scenario():
+        renewals = Renewals()
+        first, second = map(renewals.start_renewal, range(2))
+        await asyncio.sleep(WRITE_SECONDS / 2)
+        del renewals.state_store.sites["s1"]
+
+        await first
+        with pytest.raises(RequestError, match="revoked"):
+            await second
+        assert renewals.state_store.state.key_replacements.keys() == {"old0"}
 
     run_in_virtual_time(run_scenario())

@@ -73,10 +73,14 @@ async def renew_certificate(
     action = build_action(
         peer, RENEWAL_COMMAND, key_id=peer.key_id, new_key_id=new_key_id, expires_at=peer.expires_at
     )
-    state_store, change = (
-        context.state_store,
-        partial(_replace_key, peer=peer, new_key_id=new_key_id),
-    )
+    state_store = context.state_store
+
+    def change(state: ClusterState) -> ClusterState:
+        site = state_store.sites.get(peer.name)  # a revocation may have overtaken this request
+        if peer.role is Role.SITE and not (site and site.credential_id == peer.credential_id):
+            raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked")
+        return _replace_key(state, peer, new_key_id)
+
     write = partial(state_store.change_state, change, action)
     if peer.key_id in state_store.state.key_replacements:
         change(state_store.state)  # raises unless it is a retry, which needs no write
