@@ -72,6 +72,10 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 - A divergent mask node may never be admitted: its peers record the fork, and the mask service has no `accept-loss`.
 - `record_fork` ignores a divergent peer with other founders as one from before a restore. If the majority runs on disks from before the restore instead, it may admit the only current replica.
 
+**A pause just after a commit,** found by a later independent test, by a model, in 2 of 3 runs. Open. The witness reports the version of its last read of etcd, one below
+its disk's, so `accept-loss` with that number wrote a second record 3. The service was suspended again, and no wrong version was served. The disk's own number cannot simply
+replace it, because a later vote may have stored the other history's records. `tests/known_issues/test_witness_number.py` shows the cause.
+
 ## The quorum of five
 
 With two of five members removed, two replicas confirmed an operator's change. Two simultaneous rejoins had the same effect, also in 0.3.0, because an admission removed the second member before etcd refused its learner.
