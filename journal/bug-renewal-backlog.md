@@ -23,3 +23,5 @@ The site stayed refused. The write now checks the enrollment again.
 
 **The same test's other runs** had 400 clients behind HAProxy, three or five replicas, and 19 faults, with and without secure aggregation. All 54 versions
 equaled their recomputation from the 14,451 recorded updates. They had no partitions, and a small model.
+
+**Ruled out by reading:** `authority retire` overtaking a queued renewal. It refuses until each site has reported the new generation, and a site reports it only after its renewal.
