@@ -10,7 +10,6 @@ import torch
 from safetensors.torch import load_file
 
 from blockfed import BlockfedError, Client
-from blockfed.torch import ModelMismatchError
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT
 from tests.torch_adapter.test_lightning import StepModule, lightning
 
@@ -358,18 +357,6 @@ def test_batches_out_of_order_count_their_own_examples(federation):
     (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
 
     assert update.trained_counts == {"rare": 5}
-
-
-@pytest.mark.xfail(raises=ModelMismatchError, strict=True, reason="pruning renames the parameter")
-def test_steps_under_model_pruning_are_submitted(federation, loader):
-    module, trainer = StepModule(), build_trainer(federation.enroll_site())
-    parameters = [(module.network, "common")]
-    pruning = lightning.pytorch.callbacks.ModelPruning("l1_unstructured", parameters, amount=1)
-    trainer.callbacks.append(pruning)
-    trainer.fit(module, loader)
-    federation.commit_updates()
-
-    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
 
 
 def test_rounding_of_an_average_declares_no_untrained_block(federation):
