@@ -16,4 +16,8 @@ a hook that reads the same loader.
 **Batches out of order.** An independent test, by a model, suspected `DataLoader(in_order=False)`. Its workers return the batches in another order, so a batch got the smaller of its own size and
 another's, also without packing. Such an iterator now counts as unobserved. Test: `test_batches_out_of_order_count_their_own_examples`.
 
+With a `batch_size`, the last batch to arrive was still taken for the short one, so a full batch that the short one had overtaken was undercounted: 2 examples for 5.
+The last batch now also gets the rows that the epoch's earlier ones lacked. Giving every batch the nominal size would overcount a short batch of packed tokens.
+Test: `test_short_batch_out_of_order_counts_each_example_once`.
+
 **Still open** for a loader with its own iterator or with `in_order=False`, and for several loaders. The tensor alone cannot decide: 6 rows are 6 examples in one program, and 2 packed ones in another.

@@ -359,6 +359,23 @@ def test_batches_out_of_order_count_their_own_examples(federation):
     assert update.trained_counts == {"rare": 5}
 
 
+class SizedDelayedExamples(DelayedExamples):
+    def __len__(self):
+        return 5
+
+
+@pytest.mark.parametrize("collate_fn", [torch.stack, torch.cat])
+def test_short_batch_out_of_order_counts_each_example_once(federation, collate_fn):
+    """The batch with 1 example overtakes the one with 4. `torch.cat` packs their tokens."""
+    loader = torch.utils.data.DataLoader(
+        SizedDelayedExamples(), 4, num_workers=2, collate_fn=collate_fn, in_order=False
+    )
+    build_trainer(federation.enroll_site(), {"rare": 5}).fit(NotifyingModule(), loader)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": 5}
+
+
 def test_rounding_of_an_average_declares_no_untrained_block(federation):
     with Client(federation.enroll_site()) as first, Client(federation.enroll_site()) as second:
         for client in (first, second):

@@ -40,6 +40,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
 
     _step_count = 0
     _has_warned = False
+    _missing_row_count = 0  # in this epoch's batches, relative to the sampler's `batch_size`
     _backup: ValidationBackup | None = None  # during a validation
 
     def __init__(
@@ -73,7 +74,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if self._count_examples:
             self._step_examples.update(convert_step_examples(self._count_examples(batch), ()))
         else:
-            batch_size = _get_batch_size(self._count_sampled_rows(trainer, batch_index), batch)
+            batch_size = self._count_batch_rows(trainer, batch, batch_index)
             self.batch_counter.add_batch(batch_size * trainer.world_size)
         for layer, name, buffer in self._frozen_buffers:
             layer._buffers[name] = buffer  # StochasticWeightAveraging replaces it in its last epoch
@@ -124,13 +125,24 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         finally:
             self.end_training(exception)
 
+    def _count_batch_rows(self, trainer: Trainer, batch: Any, batch_index: int) -> int:
+        """With `in_order=False`, the short batch may precede a full one that is the last."""
+        if batch_index == 0:
+            self._missing_row_count = 0
+        sampled_count = self._count_sampled_rows(trainer, batch_index)
+        row_count = _get_batch_size(sampled_count, batch)
+        if not getattr(trainer.train_dataloader, "in_order", True):
+            self._missing_row_count += max(0, sampled_count - row_count)
+        return row_count
+
     def _count_sampled_rows(self, trainer: Trainer, batch_index: int) -> int:
         """Return 0 if the number is unknown."""
         loader = trainer.train_dataloader
         if (sampler := getattr(loader, "batch_sampler", None)) is None:
             return 0
         if size := getattr(sampler, "batch_size", None):
-            remaining_count = get_length(find_sampler(loader)) - batch_index * size
+            drawn_count = batch_index * size - self._missing_row_count
+            remaining_count = get_length(find_sampler(loader)) - drawn_count
             return int(min(size, remaining_count) if remaining_count > 0 else size)
         size = pop_sampled_size(_find_iterator(trainer))
         if not (size or self._has_warned):
