@@ -54,8 +54,8 @@ open round were made to cap the scaled median. Another independent test, by a mo
 sent 200, three sent 1, and the replay met the lower limit. The cap also missed sites that returned from a break in that round. It was removed: the factor and
 the active sites' median again come from the parent's ledger alone.
 
-The ordinary median, and the scaled one between those bounds, still include the open round's norms. So a void can refuse an accepted update without any drift: of four sites at 1,
-one sends 90 and three then send 0.5. Release 0.3.0 also judges a resent update again. `tests/known_issues/test_resent_updates.py` has the case; no fix was tried.
+The ordinary median, and the scaled one between those bounds, still include the open round's norms. So a void could refuse an accepted update without any drift: of four sites at 1,
+one sends 90 and three then send 0.5. [That is fixed](bug-guard-after-void.md).
 
 `python -m tests.coordinator.norm_histories 2000` runs both rules on 2,000 random histories of 100 rounds, with six patterns of participation and six
 learning rate schedules. In some, every active site is faulty, which neither rule can stop for long.

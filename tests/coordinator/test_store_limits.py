@@ -21,6 +21,7 @@ from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, build_refusal
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
+from blockfed.server.coordinator.acceptances import Acceptance
 from blockfed.server.coordinator.api.certificates import _replace_key
 from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.round import OpenRound
@@ -28,6 +29,7 @@ from blockfed.server.coordinator.state import REFUSAL_PREFIX, BatchRecord, Clust
 from blockfed.server.coordinator.state_store import StateStore
 from blockfed.server.coordinator.uploads import PendingUpload, limit_batch
 from blockfed.server.metadata.messages import build_transaction_request
+from tests.coordinator.test_guard import LAYOUT, create_sites
 
 PARENT = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0)
 REFUSAL = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked")
@@ -53,7 +55,7 @@ def create_state_store(leadership):
     state = ClusterState(
         latest=PARENT.id, deadline=0, settings=Settings(), grant_key="", feature_level=2
     )
-    return StateStore(leadership, mock.Mock(), state, OpenRound(None, PARENT))
+    return StateStore(leadership, mock.Mock(), state, OpenRound(LAYOUT, PARENT))
 
 
 def create_uploads(site_count, block_count=1, metric_count=0):
@@ -118,6 +120,31 @@ def test_largest_batch_with_envelopes_fits_one_transaction(block_count):
     )
 
     assert asyncio.run(state_store.record_batch(batch, {}, lambda: True))
+
+
+@pytest.mark.parametrize("feature_level", [2, 3])
+def test_largest_acceptances_fit_their_transactions_and_have_checksums_from_level_3(feature_level):
+    state_store, uploads = (
+        create_state_store(CheckedLeadership()),
+        create_uploads(3, MAX_BLOCK_COUNT, 64),
+    )
+    state_store.state = state_store.state.replace(feature_level=feature_level)
+    state_store.sites = create_sites(upload.site for upload in uploads)
+
+    async def scenario():
+        for upload in uploads:
+            batch = build_batch(state_store, [upload])
+            norms = dict.fromkeys(upload.declaration.example_counts, -LONGEST_FLOAT)
+            update = batch.updates[0].replace(norms=norms, buffer_norms=norms)
+            batch = batch.replace(updates=(update,), checksums={upload.site: 2**64 - 1})
+            await state_store.record_batch(batch, {}, lambda: True)
+        await state_store.reset_round({})
+
+    asyncio.run(scenario())
+
+    acceptance = Acceptance.decode(state_store.acceptances.by_site[uploads[0].site].encode())
+    assert len(acceptance.unsettled_quantities) == MAX_BLOCK_COUNT
+    assert acceptance.checksum == (2**64 - 1 if feature_level == 3 else None)
 
 
 def test_seal_of_the_most_blocks_fits_one_transaction():

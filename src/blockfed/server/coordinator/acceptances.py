@@ -1,9 +1,11 @@
 """What a void must not discard with the sums: that an update was accepted, and with what weight."""
 
+import math
 from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
 
 from blockfed.aggregation.weights import compute_weight_factor
-from blockfed.model.ledger import AcceptedUpdate
+from blockfed.model.ledger import AcceptedUpdate, Quantity
 from blockfed.model.record import Record
 from blockfed.protocol.sites import Declaration
 from blockfed.server.coordinator.state import ACCEPTANCE_PREFIX
@@ -11,12 +13,28 @@ from blockfed.server.coordinator.uploads import MAX_BATCH_BYTES, MAX_BATCH_UPDAT
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import Transaction
 
+NORM_RELATIVE_TOLERANCE = 1e-3  # another worker's kernel may sum the squares in another order
+QUANTITY_BITS = {quantity: 1 << index for index, quantity in enumerate(Quantity)}
+
 
 class Acceptance(Record):
     update: AcceptedUpdate
     credential_id: str  # a site that is enrolled again does not inherit it
     round_number: int  # of the round that accepted the update
     weight_capacity: float | None  # of that round, with secure aggregation
+    checksum: int | None = None  # of the accepted chunks, from feature level 3
+    # One hexadecimal digit for each block of `update`, whose bit N stands for the Nth `Quantity`.
+    # With the blocks' names, the largest record would exceed etcd's limit.
+    unsettled_mask: str
+
+    @cached_property
+    def unsettled_quantities(self) -> dict[str, list[Quantity]]:
+        """By block: those that the guard could still review. Its other verdicts are final."""
+        return {
+            block: [quantity for quantity, bit in QUANTITY_BITS.items() if int(digit, 16) & bit]
+            for block, digit in zip(self.update.example_counts, self.unsettled_mask, strict=True)
+            if digit != "0"
+        }
 
     def matches_declaration(self, declaration: Declaration) -> bool:
         """The update ID alone is the site's own claim, and could cover other blocks."""
@@ -25,6 +43,17 @@ class Acceptance(Record):
             and declaration.base.number == self.update.base_version
             and declaration.example_counts == self.update.example_counts
             and declaration.buffer_only_blocks == self.update.buffer_only_blocks
+        )
+
+    def matches_content(self, update: AcceptedUpdate, checksum: int) -> bool:
+        """Return whether a resend with a matching declaration has what the guard has judged."""
+        accepted = self.update
+        return (
+            self.checksum in (None, checksum)
+            and update.step_count == accepted.step_count
+            and update.applied_weights == accepted.applied_weights
+            and _are_norms_close(update.norms, accepted.norms)
+            and _are_norms_close(update.buffer_norms, accepted.buffer_norms)
         )
 
     def compute_weight_factor(self, round_number: int) -> float:
@@ -59,6 +88,13 @@ class AcceptanceTable:
             await self._leadership.write_transaction(Transaction(deletes=keys))
         for site in sites:
             del self.by_site[site]
+
+
+def _are_norms_close(norms: dict[str, float], other_norms: dict[str, float]) -> bool:
+    return norms.keys() == other_norms.keys() and all(
+        math.isclose(norm, other_norms[block], rel_tol=NORM_RELATIVE_TOLERANCE)
+        for block, norm in norms.items()
+    )
 
 
 def _split_puts(entries: Iterable[tuple[str, bytes]]) -> Iterator[dict[str, bytes]]:

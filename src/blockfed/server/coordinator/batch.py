@@ -6,7 +6,6 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
-from blockfed.model.checksum import add_checksums
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.schema import format_names
@@ -61,6 +60,7 @@ async def run_batch(
         batch_id=context.issue_stamp(),
         updates=tuple(accepted.values()),
         refused_norms={site: update.norms for site, update in updates.items() if site in faults},
+        checksums={upload.site: staged_uploads[upload].checksum for upload in members},
         envelopes={
             upload.site: upload.declaration.envelope
             for upload in members
@@ -152,7 +152,7 @@ async def _check_upload(
         context.uploads.remove_upload(upload)
     elif prepared.has_missing_chunks:
         upload.completion = None
-    elif add_checksums(part.checksum for part in prepared.parts) != completion.checksum:
+    elif prepared.checksum != completion.checksum:
         logger.warning("the chunks of site %s do not match its checksum", upload.site)
         context.uploads.remove_upload(upload)  # a new grant has no staged chunks
     else:
@@ -170,7 +170,14 @@ def validate_uploads(
     updates, faults = _measure_uploads(context, uploads)
     state, guard = context.state_store.state, context.state_store.round.guard
     guard.set_sites(context.state_store.sites)
-    verdicts = guard.judge_updates(updates, state.settings, state.feature_level)
+    acceptances = {
+        upload.site: acceptance
+        for upload, prepared in uploads.items()
+        if upload.site in updates
+        and (acceptance := context.state_store.find_acceptance(upload.site, upload.declaration))
+        and acceptance.matches_content(updates[upload.site], prepared.checksum)
+    }
+    verdicts = guard.judge_updates(updates, state.settings, state.feature_level, acceptances)
     limited_updates = verdicts.limited_updates
     return Validation(updates | limited_updates, verdicts.refusals | faults, set(limited_updates))
 

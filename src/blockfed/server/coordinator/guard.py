@@ -15,6 +15,7 @@ from blockfed.model.ledger import AcceptedUpdate, Ledger, Quantity
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.server.coordinator.acceptances import QUANTITY_BITS, Acceptance
 from blockfed.server.coordinator.norm_drift import DriftCorrection
 
 Samples = dict[str, dict[str, float]]  # by block, then by site
@@ -128,13 +129,28 @@ class Guard:
                 samples[block] = dict.fromkeys(sorted(sites), 0.0) | samples.get(block, {})
         return samples
 
+    def format_unsettled_mask(self, update: AcceptedUpdate) -> str:
+        """Return what a review would judge of a folded `update`, as `Acceptance.unsettled_mask`."""
+        by_block = (self._list_unsettled(update.site, block) for block in update.example_counts)
+        return "".join(f"{sum({QUANTITY_BITS[q] for q in unsettled}):x}" for unsettled in by_block)
+
     def judge_updates(
-        self, updates: Mapping[str, AcceptedUpdate], settings: Settings, feature_level: int
+        self,
+        updates: Mapping[str, AcceptedUpdate],
+        settings: Settings,
+        feature_level: int,
+        acceptances: Mapping[str, Acceptance] | None = None,
     ) -> Verdicts:
-        """Judge `updates`, which were added but are not folded."""
+        """Judge `updates`, which were added but are not folded.
+
+        `acceptances` has, by site, those of the unchanged resends. They keep their final verdicts.
+        """
+        acceptances = acceptances or {}
         verdicts = self._check_updates(
-            updates, settings, feature_level, is_closing=False, is_review=False
+            updates, settings, feature_level, acceptances, is_closing=False, is_review=False
         )
+        for acceptance in acceptances.values():
+            self._restore_final_limits(updates[acceptance.update.site], acceptance, verdicts)
         if feature_level >= PROVISIONAL_LIMITS_FEATURE_LEVEL:
             self._add_provisional_limits(updates, settings, verdicts)
         return verdicts
@@ -159,12 +175,25 @@ class Guard:
             s: update for s, update in updates.items() if s not in self.round_resetting_sites
         }
         verdicts = self._check_updates(
-            updates, settings, feature_level, is_closing=is_closing, is_review=True
+            updates, settings, feature_level, {}, is_closing=is_closing, is_review=True
         )
         if is_closing:
             self._correct_provisional_limits(updates, settings, verdicts)
         self._reviewed_inputs = None if verdicts.sites else (settings, is_closing)
         return verdicts
+
+    def _restore_final_limits(
+        self, update: AcceptedUpdate, acceptance: Acceptance, verdicts: Verdicts
+    ) -> None:
+        final_counts = {
+            block: count
+            for block, count in acceptance.update.limited_counts.items()
+            if Quantity.EXAMPLE_COUNT not in self._list_unjudged(block, acceptance)
+        }
+        if final_counts and update.site not in verdicts.refusals:
+            limited_counts = verdicts.limited_updates.get(update.site, update).limited_counts
+            update = update.replace(limited_counts=limited_counts | final_counts)
+            verdicts.limited_updates[update.site] = update
 
     def _add_provisional_limits(
         self, updates: Mapping[str, AcceptedUpdate], settings: Settings, verdicts: Verdicts
@@ -267,6 +296,7 @@ class Guard:
         updates: Mapping[str, AcceptedUpdate],
         settings: Settings,
         feature_level: int,
+        acceptances: Mapping[str, Acceptance],
         *,
         is_closing: bool,
         is_review: bool,
@@ -275,14 +305,17 @@ class Guard:
         verdicts, get_maxima = Verdicts(), cache(self._compute_site_maxima)
         for site, update in updates.items():
             is_final = is_closing or site in self.round_resetting_sites
-            limited_counts, refusal = {}, None
+            limited_counts, refusal, acceptance = {}, None, acceptances.get(site)
             for block, count in update.example_counts.items():
                 key = (block, is_final, block in update.norms)
                 if key in references and _is_within_limits(
                     update, block, references[key].min_limits
                 ):
                     continue  # a full check of a large round would outlast the leader timeout
-                quantities = self._list_unsettled(site, block) if is_review else list(Quantity)
+                if is_review:
+                    quantities = self._list_unsettled(site, block)
+                else:
+                    quantities = self._list_unjudged(block, acceptance)
                 if not quantities:
                     continue
                 if key not in references:
@@ -303,7 +336,9 @@ class Guard:
                     update, block, quantities, reference, max_count, settings
                 )
             is_limited = not limited_counts.keys() <= update.limited_counts.keys()
-            if is_limited and (
+            accepted_counts = (acceptance.update if acceptance else update).limited_counts
+            has_new_limit = not limited_counts.keys() <= accepted_counts.keys()
+            if has_new_limit and (
                 feature_level < LIMITED_COUNTS_FEATURE_LEVEL
                 or update.applied_weights  # no server can lower a masked update's weight
                 or _has_implausible_count(update, get_maxima, settings)
@@ -321,6 +356,13 @@ class Guard:
         for values in self._samples[quantity].values():
             maxima.update({s: value for s, value in values.items() if value > maxima.get(s, 0)})
         return maxima
+
+    def _list_unjudged(self, block: str, acceptance: Acceptance | None) -> list[Quantity]:
+        """Return the quantities without a final verdict: all, unless a void kept `acceptance`."""
+        if acceptance is None:
+            return list(Quantity)
+        unsettled_now = self._list_unsettled(acceptance.update.site, block)
+        return [*acceptance.unsettled_quantities.get(block, ()), *unsettled_now]
 
     def _list_unsettled(self, site: str, block: str) -> list[Quantity]:
         """Return the quantities that had too few samples in this round, or have many new ones."""

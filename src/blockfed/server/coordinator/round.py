@@ -47,6 +47,7 @@ class OpenRound:
         self.number = parent.manifest.number + 1
         self.batch_count = 0
         self.updates: dict[str, AcceptedUpdate] = {}  # by site
+        self.checksums: dict[str, int] = {}  # of `updates`, unless accepted below feature level 3
         self.heads: LastBatchIds = {}
         self.contributor_counts: Counter[str] = Counter()
         self.guard = Guard(layout, parent.ledger)
@@ -97,6 +98,7 @@ class OpenRound:
 
     def append_batch(self, batch: BatchRecord) -> None:
         self.batch_count += 1
+        self.checksums.update(batch.checksums)
         self.envelopes.update(batch.envelopes)
         if envelope := next(iter(batch.envelopes.values()), None):
             self.weight_capacity = envelope.header.weight_capacity

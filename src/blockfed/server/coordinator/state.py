@@ -43,6 +43,7 @@ class BatchRecord(Record):
     batch_id: SequenceId
     updates: tuple[AcceptedUpdate, ...]
     refused_norms: dict[str, dict[str, float]] = {}  # by site, then by block
+    checksums: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # by site; from feature level 3
     # With secure aggregation. A record with either of the last two fields has no updates.
     envelopes: Annotated[dict[str, Envelope], OMIT_IF_EMPTY] = {}  # by site
     # Makes the earlier batches' updates the round's final members. Later ones only resend them.

@@ -30,6 +30,7 @@ from blockfed.server.coordinator.placement import Placement
 from blockfed.server.coordinator.refusals import RefusalTable
 from blockfed.server.coordinator.round import OpenRound
 from blockfed.server.coordinator.state import BatchRecord, ClusterState, RefusalRecord
+from blockfed.server.coordinator.uploads import MAX_BATCH_UPDATES
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, Transaction
 
@@ -251,6 +252,8 @@ class StateStore:
             return False
         if self.state.feature_level < 2:
             batch = batch.replace(updates=tuple(u.replace(encoding=None) for u in batch.updates))
+        if self.state.feature_level < 3:
+            batch = batch.replace(checksums={})
         records = self._build_refusals(refusals)
         key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
         await self._leadership.write_transaction(
@@ -407,15 +410,22 @@ class StateStore:
         self.evaluations += reports
 
     async def _save_acceptances(self, sites: Iterable[str]) -> None:
-        await self.acceptances.save_acceptances(
-            Acceptance(
-                update=self.round.updates[site],
+        open_round, acceptances = self.round, list[Acceptance]()
+        open_round.guard.set_sites(self.sites)  # a new leader's guard may have judged nothing yet
+        for site in sites:
+            update = open_round.updates[site]
+            acceptance = Acceptance(
+                update=update,
                 credential_id=self.sites[site].credential_id if site in self.sites else "",
-                round_number=self.round.number,
-                weight_capacity=self.round.weight_capacity,
+                round_number=open_round.number,
+                weight_capacity=open_round.weight_capacity,
+                checksum=open_round.checksums.get(site),
+                unsettled_mask=open_round.guard.format_unsettled_mask(update),
             )
-            for site in sites
-        )
+            acceptances.append(acceptance)
+            if len(acceptances) % MAX_BATCH_UPDATES == 0:
+                await asyncio.sleep(0)  # a large round takes longer than the leader timeout
+        await self.acceptances.save_acceptances(acceptances)
 
     def _restore_weight_capacity(self) -> None:
         """Keep the scales of the round's voided updates, even if the roster has changed them."""

@@ -5,6 +5,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass, field
 from typing import NamedTuple, Protocol, TypeVar
 
+from blockfed.model.checksum import add_checksums
 from blockfed.model.config import ClusterConfig
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
@@ -29,6 +30,10 @@ class PreparedUpload(NamedTuple):
     @property
     def has_missing_chunks(self) -> bool:
         return sum(part.chunk_count for part in self.parts) < self.chunk_count
+
+    @property
+    def checksum(self) -> int:
+        return add_checksums(part.checksum for part in self.parts)
 
 
 class Member(NamedTuple):
