@@ -12,6 +12,9 @@ is judged in them, and in those that a review would judge now. It keeps its othe
 A resend matches if it has the same checksum, step count, signed weights and norms. A batch has checksums only from feature level 3. Below it, other bytes with the same
 norms keep the verdict, which depends on nothing else.
 
+A new leader also lost the samples of a voided round, so the order of the resends decided the open verdicts: of a first round with the norms 90, 90, 90, 0.5 and 0.5,
+the reverse order refused a 90. It now takes those samples from the acceptances. The samples of refused updates are still lost, as is an open verdict's reference at an extension.
+
 | Not built | Why not |
 |---|---|
 | Exempt every accepted update | A block's first two updates are accepted without a median. A void would then commit a 1,000-fold fault. |

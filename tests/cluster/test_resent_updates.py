@@ -109,6 +109,21 @@ def test_new_leader_keeps_the_verdict_on_a_voided_update(tmp_path):
         assert_next_step(federation, np.mean(deltas))
 
 
+def test_order_of_resends_to_a_new_leader_changes_no_verdict_of_the_first_round(tmp_path):
+    with start_federation(tmp_path) as federation:
+        deltas = [90, 90, 90, 0.5, 0.5]
+        directories = [federation.enroll_site(["xray"]) for _ in deltas]
+        for directory, delta in zip(directories, deltas, strict=True):
+            submit_and_exit(directory, delta)
+        void_round(federation.cluster)
+        restart_nodes(federation.cluster.replicas)
+
+        for directory in reversed(directories):
+            resend_update(federation, directory)
+
+        assert_next_step(federation, np.mean(deltas))
+
+
 def test_early_outlier_is_refused_after_a_void_and_a_failover(tmp_path):
     with start_federation(tmp_path) as federation:
         directory = federation.enroll_site(["xray"])

@@ -141,6 +141,7 @@ class StateStore:
             (await store.get_prefix(keys.ACCEPTANCE_PREFIX)).values()
         )
         state_store._restore_weight_capacity()
+        await state_store._restore_voided_samples()
         state_store._multipliers = {
             key.removeprefix(keys.MULTIPLIER_PREFIX): MultiplierHistory.decode(value)
             for key, value in (await store.get_prefix(keys.MULTIPLIER_PREFIX)).items()
@@ -426,6 +427,17 @@ class StateStore:
             if len(acceptances) % MAX_BATCH_UPDATES == 0:
                 await asyncio.sleep(0)  # a large round takes longer than the leader timeout
         await self.acceptances.save_acceptances(acceptances)
+
+    async def _restore_voided_samples(self) -> None:
+        """Give a new leader's guard the round's voided updates, which its predecessor's kept."""
+        for count, (site, acceptance) in enumerate(self.acceptances.by_site.items(), start=1):
+            is_voided = (
+                acceptance.round_number == self.round.number and site not in self.round.updates
+            )
+            if is_voided and self.is_acceptance_pending(acceptance):
+                self.round.guard.add_update(acceptance.update)
+            if count % MAX_BATCH_UPDATES == 0:
+                await asyncio.sleep(0)  # a large round takes longer than the leader timeout
 
     def _restore_weight_capacity(self) -> None:
         """Keep the scales of the round's voided updates, even if the roster has changed them."""
