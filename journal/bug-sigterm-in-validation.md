@@ -54,6 +54,9 @@ A later comparison, with steps of 16 to 25 ms, gave 95.1 to 97.0% for 0.3.0 and 
 **Tests.** `test_sigterm_in_a_validation_keeps_no_temporary_edit`, `test_sigterm_keeps_only_a_permanent_merge`, `test_sigterm_undoes_the_swap_of_an_average`
 and `test_sigterm_before_submit_keeps_the_restored_epoch`.
 
+**Spawned ranks.** An independent test, by a model, found that `ddp_spawn` still sent the average, 10.5 steps for 20: Lightning calls `on_exception` only in the launcher.
+The callback now also restores the copy at the interpreter's exit, before the block ends there. Test: `test_sigterm_undoes_the_average_in_a_spawned_rank`.
+
 **Unusual layouts.** An independent test, by a model, found that the backup raised for conjugate tensors and strided tensors of one element. Tests: `test_tensor_layouts.py`.
 
 **A logging callback (open).** Another such test found that any earlier callback with `on_validation_start` and `on_exception` disables the backup.

@@ -4,6 +4,7 @@ import copy
 import gc
 import operator
 import signal
+import sys
 
 import pytest
 import torch
@@ -122,6 +123,12 @@ class TerminatedValidationModule(StepModule):
             signal.raise_signal(signal.SIGTERM)
 
 
+class FailingExitModule(TerminatedValidationModule):
+    def on_validation_batch_end(self, *_):
+        if self.trainer.received_sigterm:
+            sys.exit(1)  # after Lightning's own exit with status 0, its launcher waits forever
+
+
 class SwappingModule(TerminatedValidationModule):
     def on_validation_start(self):
         for parameter in self.parameters():
@@ -164,6 +171,26 @@ def test_sigterm_undoes_only_the_edit_of_an_unfinished_validation(
 
     private_values = load_file(site_directory / "private.safetensors")["local"][:4].tolist()
     assert federation.fetch_values("common", 4) == private_values == expected_values
+
+
+def test_sigterm_undoes_the_average_in_a_spawned_rank(federation, loader):
+    """Lightning calls `on_exception` only in the launcher's process."""
+    callbacks = build_trainer(federation.enroll_site()).callbacks[:1]
+    trainer = lightning.Trainer(
+        accelerator="cpu",
+        strategy="ddp_spawn",
+        devices=1,
+        callbacks=[*callbacks, lightning.pytorch.callbacks.WeightAveraging()],
+        logger=False,
+        enable_checkpointing=False,
+        max_epochs=1,
+        use_distributed_sampler=False,
+    )
+    with pytest.raises(torch.multiprocessing.ProcessExitedException):
+        trainer.fit(FailingExitModule(), loader, loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
 
 
 class SwappingCallback(lightning.pytorch.Callback):

@@ -20,6 +20,7 @@ from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.sampled_batches import observe_sampled_batches, pop_sampled_size
 from blockfed.torch.statistics import list_frozen_buffers
 from blockfed.torch.steps import StepCounter
+from blockfed.torch.termination import termination
 from blockfed.torch.validation_backup import ValidationBackup
 from blockfed.torch.weight_copies import link_average, reset_untrained_averages
 
@@ -66,6 +67,9 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
             _link_rewind_copies(callback)
         self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
+        # A spawned rank gets no `on_exception`. At its exit, this runs before the block ends.
+        has_ranks = self.site is not None and self.site._ranks.has_peers
+        self._block.enter_context(termination.watch_loop(self._restore_backup, has_ranks))
 
     def on_train_batch_start(
         self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_index: int, *_: Any
@@ -118,12 +122,15 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     ) -> None:
         if self._is_in_site_call:  # a nested run failed, and on_version has not returned
             return
-        backup, self._backup = self._backup, None
         try:
-            if backup:
-                backup.restore_tensors()
+            self._restore_backup()
         finally:
             self.end_training(exception)
+
+    def _restore_backup(self) -> None:
+        backup, self._backup = self._backup, None
+        if backup:
+            backup.restore_tensors()
 
     def _count_batch_rows(self, trainer: Trainer, batch: Any, batch_index: int) -> int:
         """With `in_order=False`, the short batch may precede a full one that is the last."""
