@@ -30,6 +30,7 @@ from blockfed.site.upload import UpdateSender
 from blockfed.testing import LocalCluster
 from blockfed.transport.leader import LeaderClient
 from tests.cluster.federation import TIMEOUT, RawSite, add_noise, assert_is_mean, write_inputs
+from tests.support import wait_until
 
 MAX_DELTA = 0.25
 SITE_COUNT = 5
@@ -565,6 +566,25 @@ def test_buffer_only_contributions_do_not_release_the_parameters(masked):
     np.testing.assert_array_equal(tensors["xray.weight"], base.tensors["xray.weight"])
     expected = np.mean([add_noise(base, index)[name] for index in range(3)], axis=0)
     np.testing.assert_allclose(tensors[name], expected, rtol=0, atol=1e-4)
+
+
+def test_lower_min_contributors_after_the_seal_does_not_hold_the_buffers(unshared_federation):
+    masked, name = unshared_federation, "xray.norm.running_var"
+    cluster, base = masked.cluster, masked.fetch_version()
+    cluster.operator.change_settings({"rounds.min_contributors": 4})
+    for index in range(4):
+        masked.submit_update(index, buffer_only_blocks=[] if index else ["encoder.xray"])
+    cluster.workers[0].pause()  # delays the commit by the worker's timeout
+    with ThreadPoolExecutor() as executor:
+        hold_reasons = executor.submit(masked.close_round)
+        wait_until(lambda: hold_reasons.done() or cluster.operator.get_status(TIMEOUT).is_sealed)
+
+        cluster.operator.change_settings({"rounds.min_contributors": 3})
+        cluster.workers[0].resume()
+
+    assert hold_reasons.result() == [None, "too_few_parameter_contributors"]
+    expected = np.mean([add_noise(base, index)[name] for index in range(4)], axis=0)
+    np.testing.assert_allclose(masked.fetch_version().tensors[name], expected, rtol=0, atol=1e-4)
 
 
 def test_ledger_has_the_weights_that_the_sites_applied(masked):

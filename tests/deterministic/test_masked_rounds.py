@@ -379,6 +379,25 @@ def test_settings_after_the_seal_only_hold_blocks():
     run_without_history(scenario)
 
 
+def test_lower_min_contributors_after_the_seal_applies_from_the_next_round():
+    async def scenario(simulation):
+        async def set_min_contributors(count):
+            change = control.SettingsChange(values={"rounds.min_contributors": count})
+            await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+
+        MaskAuditor(simulation)
+        await simulation.wait_for_progress()
+        await set_min_contributors(3)
+        number = await delay_commit(simulation, replicas.VOTE.path)
+
+        await set_min_contributors(2)
+
+        reasons = get_hold_reasons(await wait_for_record(simulation, number))
+        assert reasons == {"encoder.image": "too_few_contributors"}
+
+    run_without_history(scenario)
+
+
 async def change_roster(simulation, new_sites=(), removed_names=()):
     node = simulation.cluster.mask_nodes[0]
     task = node.loop.create_task(node.service.store.change_roster(new_sites, removed_names))

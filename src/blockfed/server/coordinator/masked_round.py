@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from dataclasses import replace
 from typing import NoReturn
 
 from blockfed.concurrency import run_all
@@ -129,6 +130,7 @@ async def release_mask_sums(
     def list_blocks(sites: Iterable[str]) -> list[str]:
         return [block for site in sites for block in members[site].example_counts]
 
+    sealed = _restrict_to_sealed_sections(sealed)
     revoked_sites = members.keys() - context.state_store.sites.keys()
     sealed = sealed.hold_blocks(list_blocks(revoked_sites), HoldReason.SEALED_SITE_REVOKED)
     lost_sites = members.keys() - open_round.updates.keys()
@@ -206,6 +208,16 @@ async def _send_seal(masks: MaskClient, request: SealRequest) -> Sequence[Sectio
     for fault in reply.faults:
         logger.warning("the mask service reports: %s", fault)
     return reply.released
+
+
+def _restrict_to_sealed_sections(sealed: SealedRound) -> SealedRound:
+    """Omit the sections that only a change since the seal would advance, such as a lower K."""
+    sections = sealed.round.sealed_sections
+    unsealed_blocks = {section.block for section in set(_list_sections(sealed)) - set(sections)}
+    weights = {b: w for b, w in sealed.parameter_weights.items() if b not in unsealed_blocks}
+    held_blocks = unsealed_blocks - {section.block for section in sections}
+    advancing_blocks = sealed.buffer_weights.keys() - held_blocks
+    return replace(sealed, parameter_weights=weights).restrict_blocks(advancing_blocks)
 
 
 def _list_sections(sealed: SealedRound) -> tuple[SectionId, ...]:
