@@ -29,6 +29,9 @@ sends the lead with its first snapshot, and its exit in evaluation mode retracts
 The test for a wrapped step raised `TypeError` if the first entry of `optimizer.state` was a counter. It now checks for a dictionary.
 
 **Open, also in 0.3.0.** A resumed job raises a false `StaleWeightsError` if its checkpoint is ahead of the version and its first snapshot follows its first step.
-By reading, that step moves toward the module's initial values, and there is no adjacent change yet with which to compare it. No fix was tried.
+By reading, that step moves toward the module's initial values, and there is no adjacent change yet with which to compare it.
+Treating each step of `AdamWScheduleFree` as a gradient step passed `test_first_step_toward_a_resumed_checkpoint_is_not_stale`, and was left out. A stale optimizer state that is
+loaded after joining makes the same first step: it then undid 25 to 50% of a version without an error, where it raises today. With five steps before the snapshot, the check misses
+that state either way, as a gradual pull from inside a custom step: 62 to 83% were undone if the state had 1 or 3 steps, and 2% if it had 200.
 
 **Tests.** `tests/torch_adapter/test_schedule_free.py`.

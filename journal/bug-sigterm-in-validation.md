@@ -26,7 +26,9 @@ if any hook may edit them, and restores them in `on_exception`. Calling `WeightA
 hooks nor an interrupted swap. Letting the validation finish could outlast the scheduler's wait. The test is `test_sigterm_undoes_only_the_edit_of_an_unfinished_validation`.
 
 An independent test, by a model, found that the copy overwrote the swap-back of an earlier callback's `on_exception`; such a callback now disables it. Still open: the rounding
-of a frozen parameter's average passes for a merge, so nothing is restored.
+of a frozen parameter's average passes for a merge, so nothing is restored (`test_sigterm_undoes_a_callbacks_swap_beside_a_frozen_parameter`). Copying and restoring the frozen parameters too
+passed that test, and was left out. A `loralib` layer is merged when the copy is made; a hook that calls `train()` for Monte Carlo dropout unmerges it, and the restore then
+saved a private base with its adapter added, off by 0.10. That program is exact today. Each validation would also write the whole frozen base to the disk.
 
 **Trained parameters in other loops: open.** A swapped-in average is still sent. A copy after every step is too slow, and dropping the block would lose the round. But a
 program that will swap back already holds that copy. So a fix sampled each trained tensor after each step, searched the heap after SIGTERM for

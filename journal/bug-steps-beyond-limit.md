@@ -26,6 +26,9 @@ The undo for master weights had the same fault. If a frozen parameter changes be
 If it changes before `finish_step`, that happens only if a limited parameter is zero or back at the round's start, because a teacher's update changes a frozen parameter
 too. That one excess step then counts. A merge before `finish_step` that resets every factor to new nonzero values is not recognized. Tests: `test_excess_steps.py`.
 
+An attempt for that case also kept a step if a frozen parameter had changed, and the program had edited the master weights since the optimizer's step. It passed
+`test_merge_with_a_new_nonzero_adapter_counts_no_step_twice`. But a teacher beside a hand-written decay of the master weights looks the same, and silently lost its limit, so it was left out.
+
 **Still open.** With that hook, any other optimizer, or unobserved steps, an edit still sends the excess steps, with a warning.
 
 **Tests.** The last tests of `tests/torch_adapter/test_limits.py`. Three older cases expected a step beyond the limit to count after an edit; they now expect it to be left out.
