@@ -62,7 +62,7 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 - The suspension named the majority's latest version. `accept-loss` with that number committed the witness's numbers again, because the witness reported them only after its admission.
 - A replica of 0.3.0 admitted the witness, which discarded its etcd data. If that replica led, `health` passed without a confirmed setting.
 
-**Fix.** Before each request for admission, a divergent member sends its own fork and its highest version to `/v1/etcd/fork`. It asks only the peers that confirm, which 0.3.0 cannot. An accepted loss must include that version. The number is as of the last read of etcd, because a replica that was only paused can store the new history's records through a vote, and would then raise the number after each acceptance (by the code).
+**Fix.** Before each request for admission, a divergent member sends its own fork and its highest version to `/v1/etcd/fork`. It asks only the peers that confirm, which 0.3.0 cannot. An accepted loss must include that version.
 
 **Cost.** A leader of 0.3.0 still serves without the lost changes, while `health` fails. The suspension can name the majority's number between the exchange of identities and the report. A version that the witness holds only as a candidate is not counted.
 
@@ -72,9 +72,14 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 - A divergent mask node may never be admitted: its peers record the fork, and the mask service has no `accept-loss`.
 - `record_fork` ignores a divergent peer with other founders as one from before a restore. If the majority runs on disks from before the restore instead, it may admit the only current replica.
 
-**A pause just after a commit,** found by a later independent test, by a model, in 2 of 3 runs. Open. The witness reports the version of its last read of etcd, one below
-its disk's, so `accept-loss` with that number wrote a second record 3. The service was suspended again, and no wrong version was served. The disk's own number cannot simply
-replace it, because a later vote may have stored the other history's records. `tests/known_issues/test_witness_number.py` shows the cause.
+**A pause just after a commit,** found by a later independent test, by a model, in 2 of 3 runs. The witness reported the version of its last read of etcd, one below
+its disk's, so `accept-loss` with that number wrote a second record 3. It used that read because a vote could store the other history's records, and so raise the number after each acceptance.
+A restart defeated that precaution, since it reads the number from the disk.
+
+A vote now passes the same check as etcd's replies, `confirm_history`, so a divergent replica declines it. The witness can then report every version that it knows as committed.
+If no peer answers that check within 1 s, or a suspended virtual machine's clock has not counted the pause, a vote can still raise the number. By the code, that costs a second suspension, and no number is used twice.
+Counting candidates was rejected by reasoning: an early vote leaves one that never committed, which would suspend the service again after a correct `accept-loss`.
+The case as found then named version 3 in 4 of 4 runs. The tests are in `tests/deterministic/test_witness_number.py`.
 
 ## The quorum of five
 

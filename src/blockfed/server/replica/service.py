@@ -249,8 +249,8 @@ class Replica:
         return version if version and version.number > state.latest.number else None
 
     def _get_highest_known_number(self) -> int:
-        """As of the last read of etcd: a later vote may have stored another history's records."""
-        versions = self._version_before_read, self.state.latest if self.state else None
+        """Includes a commit that no read of etcd has returned yet."""
+        versions = self.history.highest_version, self.state.latest if self.state else None
         return max((version.number for version in versions if version), default=0)
 
     async def _scrub_disk(self) -> NoReturn:
@@ -300,6 +300,8 @@ class Replica:
             return RequestError(ErrorCode.UNAVAILABLE, detail)
         manifest = request.record.manifest
         try:
+            if self._supervisor:  # a divergent history's versions must not enter `history`
+                await self._supervisor.confirm_history()
             if manifest.number <= self.history.highest_number and (
                 self.history.get_digest(manifest.number) != request.record.digest
                 or manifest.number < self.history.highest_number
@@ -312,7 +314,7 @@ class Replica:
             await self._version_store.store_candidate(
                 request.record, request.routing, is_early=request.is_early
             )
-        except RequestError as error:
+        except (RequestError, StoreUnavailableError) as error:
             return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
         except OSError as error:
             self._raise_alert("vote", f"cannot store version {manifest.number}: {error}")
