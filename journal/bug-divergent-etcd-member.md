@@ -64,7 +64,7 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 
 **Fix.** Before each request for admission, a divergent member sends its own fork and its highest version to `/v1/etcd/fork`. It asks only the peers that confirm, which 0.3.0 cannot. An accepted loss must include that version.
 
-**Cost.** A leader of 0.3.0 still serves without the lost changes, while `health` fails. The suspension can name the majority's number between the exchange of identities and the report. A version that the witness holds only as a candidate is not counted.
+**Cost.** A leader of 0.3.0 still serves without the lost changes, while `health` fails: `test_leader_suspends_for_a_fork_during_an_upgrade[False]` is an expected failure. The suspension can name the majority's number between the exchange of identities and the report. A version that the witness holds only as a candidate is not counted.
 
 **Tests.** `test_suspension_for_a_fork_names_the_highest_version_of_the_witness` and `test_divergent_member_asks_no_peer_of_release_030_for_admission`.
 
