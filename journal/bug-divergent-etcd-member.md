@@ -68,9 +68,7 @@ A member that was paused instead of stopped ran for another 0.6 and 1.0 s in two
 
 **Tests.** `test_suspension_for_a_fork_names_the_highest_version_of_the_witness` and `test_divergent_member_asks_no_peer_of_release_030_for_admission`.
 
-**Unverified leads** of the same test, which nobody has run:
-- A divergent mask node may never be admitted: its peers record the fork, and the mask service has no `accept-loss`.
-- `record_fork` ignores a divergent peer with other founders as one from before a restore. If the majority runs on disks from before the restore instead, it may admit the only current replica.
+The verdicts on that test's leads are in [the review](review-recovery.md#leads-about-forks).
 
 **A pause just after a commit,** found by a later independent test, by a model, in 2 of 3 runs. The witness reported the version of its last read of etcd, one below
 its disk's, so `accept-loss` with that number wrote a second record 3. It used that read because a vote could store the other history's records, and so raise the number after each acceptance.

@@ -237,6 +237,33 @@ def test_divergent_member_rejoins_only_after_an_accepted_loss(tmp_path, monkeypa
     run_scenario(tmp_path, "abc", scenario)
 
 
+@known_issue
+def test_restored_member_keeps_its_data_beside_disks_from_before_the_restore(tmp_path, monkeypatch):
+    monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
+
+    async def scenario(cluster):
+        await cluster.kill()
+        for name in "abc":
+            cluster.copy_disk(name)
+            cluster.wipe_disk(name)
+        cluster.start("abc")  # founds another cluster, as after a restore
+        await cluster.wait_for_state("abc")
+        await cluster.kill()
+        for name in "ab":
+            cluster.restore_disk(name)
+        cluster.start("ab")
+        await cluster.wait_for_state("ab")
+
+        cluster.start("c")
+
+        evidence = cluster.supervisors["a"].disk_evidence
+        discarded_directory = tmp_path / "c" / "discarded"
+        await wait_until_async(lambda: evidence.find_forks() or discarded_directory.exists())
+        assert not discarded_directory.exists()
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
 def test_fork_is_reported_to_a_member_that_the_divergent_one_cannot_reach(tmp_path, monkeypatch):
     monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
     exchange_identity = peers.PeerGroup._exchange_identity
