@@ -42,7 +42,7 @@ It also follows the gradual growth of a single site with K = 1, which was refuse
 | Growth is the smallest of all active sites' | One unchanged site disproves it. |
 | A sample above the ordinary limit starts no history | An independent test, by a model, showed that the first version took a refused norm for an accepted one: the same fault was then committed, and its correction looked like a decay. |
 | The median moves no further than to the active sites' own | In that test, three short last updates and a return to the median raised the limit 20-fold. |
-| A refused update's sample starts no history | An update with a 90-fold norm, refused for its count or buffers, raised its site's limit. A sample's base later than the site's last counted one shows the refusal, unless an update of other blocks has counted since. That case is open: the ledger does not record which samples were refused. |
+| A refused update's sample starts no history | An update with a 90-fold norm, refused for its count or buffers, raised its site's limit. A sample's base later than the site's last counted one shows the refusal, unless an update of other blocks has counted since. That case is open; see below. |
 | A history stays when its sample becomes old | A further independent test, by a model, showed that the first site to return from a break deleted the others' histories. New ones started from drifted or refused norms. Old histories count only beside fewer than three recent ones that show no drift, so they cannot block a remaining site's growth. Without them, the first returning site would end the drift. |
 | A factor below 2 is ignored | Noise of 1.27 admitted a fault at the edge of the limit. |
 
@@ -53,6 +53,10 @@ dropped `earlier_holds`. Every next ledger now starts from `Ledger.build_success
 open round were made to cap the scaled median. Another independent test, by a model, showed that a void then refused an accepted, persisted update: after a 200-fold growth, one site
 sent 200, three sent 1, and the replay met the lower limit. The cap also missed sites that returned from a break in that round. It was removed: the factor and
 the active sites' median again come from the parent's ledger alone.
+
+**A failed attempt: recording the refused samples.** With [a ledger field for them](alternatives/refused_samples.patch), a refused norm starts no history after an update of other blocks either, and the
+1,000-fold fault of that case is refused. But the same site may be honest, with a refused norm of 1, and one of three active sites. Without its history, two sites are no evidence of a growth. On the guard alone, a shared 200-fold
+growth was then refused for 24 rounds instead of 4, and a doubling in each of 20 rounds had 39 refusals instead of none. That trades an admitted fault for lost updates, so it was left out.
 
 The ordinary median, and the scaled one between those bounds, still include the open round's norms. So a void could refuse an accepted update without any drift: of four sites at 1,
 one sends 90 and three then send 0.5. [That is fixed](bug-guard-after-void.md).

@@ -1,4 +1,4 @@
-# The guards admit two kinds of fault
+# The guards admit two kinds of fault, and refuse one honest count
 
 **Found by** a review of the documented limits, by a model.
 
@@ -16,6 +16,13 @@ honest sites of 60,000 examples beside three of 16 in every round, which train t
 numbers in both cases, so no threshold is right for both.
 
 **Test.** `tests/coordinator/test_guard.py`: `test_two_sites_that_count_tokens_are_refused`, and the two after it.
+
+## A masked count that would be limited
+
+It is refused, even if it is honest. The site has applied its weight before the masking, and a sum modulo 2^32 has no term that a server could scale down.
+
+**A failed attempt: accepting it in full.** On real processes, with counts of 10, 10, 10 and 2,500, the refusal lets the block advance with three sites. Without it, the mask service withheld the sum,
+and the block was held for all four. Having the site mask with a lower weight [was built for dominant sites, and removed](bug-withheld-block.md).
 
 ## A 1,000-fold fault at a site with many steps
 
