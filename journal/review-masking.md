@@ -34,6 +34,13 @@ cannot have a sum of its own. Only the site can mask again, and `Client.submit_u
 | A fixed capacity for 10,000 sites, with [wide](wide-masked-sums.md) chunks | Every chunk would be wide, and a sum with a 0.3.0 site would be 1,000 times as coarse in a small federation. |
 | Keep the old capacity while the real weights fit | It only postpones the change if the limits are near the real counts, and refuses the updates beyond the capacity when many sites start at once. |
 
+## A lower weight limit
+
+An independent test of masked rounds, by a model, lowered a site's limit from 1,000 to 150 while its update with the weight 200 was accepted and persisted. The check before the seal refused it, and voided the round,
+as in release 0.3.0. No fix was built. No server can lower a masked weight, and the service would withhold a sum with it. The service cannot verify that an update was accepted before the change, so an exception
+would let the operator use the old limit for any update. Delaying every lower limit until pending updates are stale would suspend the second organization's decision for S rounds.
+`tests/known_issues/test_masked_sums.py` has the case.
+
 ## A registration in a paused round
 
 A masked fault run timed out: the 17th site's update had the new scale, and waited for a round that was paused. `submit_update` now takes that round's scale. The total
