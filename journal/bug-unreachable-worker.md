@@ -15,7 +15,7 @@ An independent test, by a model, showed that such a site could not persist, so i
 feature level 3, its persistence plan avoids the same workers as its last upload, and a worker persists any chunk. A
 second test showed that this missed a link that fails after the upload, and a change of the leader. So the site now names the
 workers that have failed in its request, at the cost of one timeout. The list accumulates, or two failed workers would get each
-other's chunks in turn, and it starts again once it covers every worker.
+other's chunks in turn, and it starts again once it covers every worker, [except after lost connections](bug-alternating-workers.md).
 
 **Test.** `tests/deterministic/test_partial_faults.py`: `test_site_that_alone_cannot_reach_a_worker_is_counted_and_persists`. The
 other test now runs 24 seeds, and passed on seeds 0 to 99.

@@ -2,12 +2,15 @@
 
 import asyncio
 
+import pytest
+
 from blockfed import Client
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.persistence import PERSIST_CHUNKS
 from blockfed.site import persistence
 from blockfed.site import upload as upload_module
 from blockfed.transport.client import HttpNetwork
+from blockfed.transport.stream import ConnectionLostError
 from tests.cluster.federation import TIMEOUT, add_noise
 
 
@@ -36,6 +39,46 @@ def test_persistence_resumes_if_each_connection_ends_early(federation, monkeypat
             yield frame
 
     assert_is_persisted(federation, monkeypatch, caplog, cut_after_two_frames)
+
+
+@pytest.mark.parametrize(
+    ("error_type", "uses_all_workers"), [(ConnectionLostError, True), (RequestTimeoutError, False)]
+)
+def test_persistence_returns_to_all_workers_only_after_lost_connections(
+    federation, monkeypatch, caplog, error_type, uses_all_workers
+):
+    """One worker fails in the first attempt, and all others in the second."""
+    run_transfers, attempts = persistence.run_transfers, []
+
+    async def fail_two_attempts(network, groups, *arguments, **options):
+        attempts.append(set(groups))
+        if len(attempts) > 2:
+            return await run_transfers(network, groups, *arguments, **options)
+        addresses = list(groups)[:1] if len(attempts) == 1 else groups
+        return dict.fromkeys(addresses, error_type(ErrorCode.UNREACHABLE, "the stream has failed"))
+
+    monkeypatch.setattr(persistence, "run_transfers", fail_two_attempts)
+    assert_is_persisted(federation, monkeypatch, caplog, lambda frames: frames)
+
+    assert attempts[1] < attempts[0]
+    assert attempts[2] == (attempts[0] if uses_all_workers else attempts[0] - attempts[1])
+
+
+def test_worker_that_resets_each_connection_is_avoided(federation, monkeypatch, caplog):
+    """Each of the other workers loses one connection, so all of them are used again once."""
+    upload, addresses = HttpNetwork.upload, []
+
+    async def reset_connections(network, address, endpoint, *arguments):
+        if endpoint is PERSIST_CHUNKS:
+            addresses.append(address)
+            if address == addresses[0] or addresses.count(address) == 2:
+                raise ConnectionLostError(ErrorCode.UNREACHABLE, "the connection was reset")
+        return await upload(network, address, endpoint, *arguments)
+
+    monkeypatch.setattr(HttpNetwork, "upload", reset_connections)
+    assert_is_persisted(federation, monkeypatch, caplog, lambda frames: frames)
+
+    assert addresses.count(addresses[0]) > 1
 
 
 def test_chunk_may_take_longer_than_the_outage_timeout(federation, monkeypatch, caplog):

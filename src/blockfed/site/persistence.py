@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import logging
 from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 
 from blockfed.client.fetch import Profile
 from blockfed.concurrency import get_monotonic_time, run_until_first
@@ -23,6 +23,7 @@ from blockfed.protocol.sites import POLL_SECONDS, Completion, SequenceId, Upload
 from blockfed.site.outbox import OutboxEntry
 from blockfed.site.upload import group_by_owner, list_unreachable_workers
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
+from blockfed.transport.stream import ConnectionLostError
 from blockfed.transport.transfers import run_transfers
 
 OUTAGE_TIMEOUT_SECONDS = 30.0
@@ -151,7 +152,7 @@ class UpdatePersister:
         # Each request ends with a sync on two workers, so the batches are as large as possible.
         groups = group_by_owner(plan, (c for c in chunks if c.index not in synced_indexes))
         errors = await run_transfers(self._leader.network, groups, send_batch, streams_per_worker=1)
-        self._record_unreachable_workers(plan, list_unreachable_workers(errors))
+        self._record_unreachable_workers(plan, errors)
         if errors and not self._has_warned:
             logger.warning(
                 "waiting until the update is persisted or final; %s: %s", *errors.popitem()
@@ -159,9 +160,18 @@ class UpdatePersister:
             self._has_warned = True
         return len(synced_indexes) == len(chunks)
 
-    def _record_unreachable_workers(self, plan: UploadPlan, failed: list[Address]) -> None:
-        """Add `failed` to the earlier failures, or replace those if no worker would remain."""
-        avoided = [a for a in plan.routing.addresses if a in {*self._unreachable_workers, *failed}]
-        if len(avoided) == len(plan.routing.addresses):
+    def _record_unreachable_workers(
+        self, plan: UploadPlan, errors: Mapping[Address, RequestError]
+    ) -> None:
+        """Add the failed workers to the earlier ones, or replace those if no worker would remain.
+
+        A proxy may end the connections to every worker. So if lost connections complete the list,
+        it is sent whole once, and the leader then avoids no worker.
+        """
+        addresses, failed = plan.routing.addresses, list_unreachable_workers(errors)
+        avoided = [a for a in addresses if a in {*self._unreachable_workers, *failed}]
+        was_complete = set(addresses) <= set(self._unreachable_workers)
+        are_connections_lost = all(isinstance(errors[a], ConnectionLostError) for a in failed)
+        if len(avoided) == len(addresses) and (was_complete or not are_connections_lost):
             avoided = failed
         self._unreachable_workers = tuple(avoided) if plan.feature_level >= 3 else ()
