@@ -10,3 +10,7 @@
 
 **Regression.** An independent test, by a model, suspected that the first fix also killed the process in an explicit `close()`, where the exception does propagate, so
 `finally` clauses did not run. The signal is now raised from `sys.unraisablehook`, only if Python has ignored that exception. Test: `test_sigterm_during_close_runs_finally_clauses`.
+
+**A loop that ends within the wait.** A model, checking that fix, found that it covered only a save that outlasts the wait of 1 s. If the loop ended sooner, by `close()`, by leaving the block or by an exception,
+the pending signal was raised with its default action, as in 0.3.0. The progress was saved, but the process died without its `finally` clauses and exit hooks. Now that case raises `SystemExit(143)` too,
+and the signal only if Python ignores that. Tests: `test_sigterm_during_close_runs_finally_clauses[False]` and `test_sigterm_before_the_exit_runs_finally_clauses`, which all ended with -15 before.

@@ -25,6 +25,7 @@ A model examined each. "Read" means that the code was read and nothing was run.
 | SIGTERM between the restore of the best epoch and `submit` saves the rejected one | Reproduced, and [fixed](bug-sigterm-in-validation.md) by removing the search for swapped weights |
 | The key of an exit survives a restart by `torchrun` | Reproduced and [fixed](bug-late-rank.md) |
 | An early exit ignores the other ranks' inputs | Reproduced, and [fixed](bug-data-on-another-rank.md) only for SIGTERM in `finish_step` |
+| SIGTERM during `close()` of the loop skips a `finally` clause | Reproduced for a save of under 1 s, and [fixed](bug-sigterm-during-break.md) |
 
 ## Stalled disks
 

@@ -122,35 +122,39 @@ def test_next_job_continues_a_terminated_round(federation, start_process, has_ch
     assert update.step_count == 3
 
 
-def terminate_next_save():
-    """SIGTERM arrives in the save at the loop's end, and its timeout expires there."""
+def terminate_next_save(is_slow):
+    """SIGTERM arrives in the save at the loop's end. With `is_slow`, its timeout expires there."""
     save_state = SiteSession.save_after_interruption
 
-    def save_slowly(session):
+    def save_after_signal(session):
+        if not is_slow:
+            termination._wait_seconds = 2 * TIMEOUT
         signal.raise_signal(signal.SIGTERM)
-        termination._timer.join()
+        if is_slow:
+            termination._timer.join()
         save_state(session)
 
-    SiteSession.save_after_interruption = save_slowly
+    SiteSession.save_after_interruption = save_after_signal
 
 
-def terminate_slow_break(site_directory):
-    terminate_next_save()
+def terminate_break(site_directory, is_slow):
+    terminate_next_save(is_slow)
     for training_round in join_federation(model := StepModel(), site_directory):
         train_step(model, 0)
         training_round.submit(COUNTS)
         break
 
 
-def test_sigterm_during_break_ends_the_process(federation, start_process):
-    process = start_process(terminate_slow_break, site_directory := federation.enroll_site())
+@pytest.mark.parametrize("is_slow", [True, False])
+def test_sigterm_during_break_ends_the_process(federation, start_process, is_slow):
+    process = start_process(terminate_break, site_directory := federation.enroll_site(), is_slow)
 
     assert wait_for_exit_code(process) == -signal.SIGTERM
     assert (site_directory / "progress.safetensors").exists()
 
 
-def terminate_slow_close(site_directory):
-    terminate_next_save()
+def terminate_close(site_directory, is_slow):
+    terminate_next_save(is_slow)
     try:
         with contextlib.closing(join_federation(model := StepModel(), site_directory)) as rounds:
             training_round = next(rounds)
@@ -160,11 +164,35 @@ def terminate_slow_close(site_directory):
         (site_directory / "finalized").touch()
 
 
-def test_sigterm_during_close_runs_finally_clauses(federation, start_process):
-    process = start_process(terminate_slow_close, site_directory := federation.enroll_site())
+@pytest.mark.parametrize("is_slow", [True, False])
+def test_sigterm_during_close_runs_finally_clauses(federation, start_process, is_slow):
+    process = start_process(terminate_close, site_directory := federation.enroll_site(), is_slow)
 
     assert wait_for_exit_code(process) == EXIT_STATUS
     assert (site_directory / "finalized").exists()
+
+
+def terminate_block_exit(site_directory, has_error):
+    try:
+        with join_continuously(model := StepModel(), site_directory, COUNTS) as site:
+            train_steps(site, model, [0])
+            termination._wait_seconds = 2 * TIMEOUT
+            signal.raise_signal(signal.SIGTERM)
+            if has_error:
+                raise RuntimeError("a DataLoader worker has exited")
+    finally:
+        (site_directory / "finalized").touch()
+
+
+@pytest.mark.parametrize("has_error", [False, True])
+def test_sigterm_before_the_exit_runs_finally_clauses(federation, start_process, has_error):
+    site_directory = federation.enroll_site()
+    process = start_process(terminate_block_exit, site_directory, has_error)
+
+    assert wait_for_exit_code(process) == EXIT_STATUS
+    assert (site_directory / "finalized").exists()
+    federation.commit_updates()
+    assert federation.fetch_values("common", 4) == [1, 0, 0, 0]
 
 
 def terminate_evaluation(site_directory, version_number):

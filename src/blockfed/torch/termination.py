@@ -77,8 +77,9 @@ class Termination:
             if not self._exit_callbacks and _is_main_thread():
                 is_signal_pending = self.is_exit_due and not self._has_raised
                 self.reset_state()
-                if is_signal_pending:
-                    signal.raise_signal(signal.SIGTERM)
+                if is_signal_pending:  # the signal's default action would skip `finally` clauses
+                    _terminate_if_ignored(exit_error := SystemExit(EXIT_STATUS))
+                    raise exit_error
 
     @contextlib.contextmanager
     def defer_exit(self, is_deferred: bool = True) -> Iterator[None]:
