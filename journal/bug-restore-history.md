@@ -9,3 +9,13 @@
 **Test.** `tests/control/test_restore.py`.
 
 An existing test expected `backup` to refuse a directory for a foreign record above its snapshot, which was the bug. It now uses a foreign snapshot.
+
+## A backup during an extension
+
+**Found by** an independent test of the operator's tools, by a model. With `--survivor`, the new block was restored without its K, example threshold and freeze, and without a warning.
+
+**Cause.** The replay skips the actions in the snapshot, but `model extend` is logged before its settings apply at the commit.
+
+**Fix.** A replayed version that extends the model repeats its ledger's last `model extend`, even if the snapshot has it.
+
+**Test.** `test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped`.

@@ -50,6 +50,10 @@ class ActionReplay:
             if (record := source.read_version(number)) is None:
                 logger.warning("any actions in the ledger of version %d are not repeated", number)
                 continue
+            extensions = [a for a in record.ledger.actions if a.command == EXTEND_COMMAND]
+            if record.manifest.new_extension and extensions:
+                # A snapshot can have this action without its settings, which apply at the commit.
+                self._seen_actions.discard(extensions[-1].encode())
             self.repeat_actions(record.ledger.actions)
             self.state = self.state.apply_commit(
                 record.id, record.manifest, record.manifest.created_at
