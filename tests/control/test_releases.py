@@ -175,6 +175,8 @@ def test_read_only_site_evaluates_but_writes_no_block(cluster, tmp_path):
     (token_path := tmp_path / "token").write_text(operator.invite_sites([entry])["reader"])
     assert run_blockfed("site", "join", token_path, reader).returncode == 0
     assert parse_roster(run_command(cluster, "site", "list", "--csv"), ["xray"]) == [entry]
+    invitations = [a for a in operator.list_actions() if a.command == "site add"]
+    assert invitations[-1].arguments["sites"][0].get("is_read_only") is True
     operator.change_settings({"rounds.min_contributors": 1, "rounds.close_when_complete": True})
 
     with pytest.raises(UpdateRefusedError, match=r"block_not_permitted: .* is read-only"):

@@ -55,7 +55,7 @@ async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> E
         _check_capacity(context, new_sites)
         return new_sites
 
-    fields = {"name", "modalities", "weight_multiplier", "state"}
+    fields = {"name", "modalities", "weight_multiplier", "state", "is_read_only"}
     action = build_action(
         peer, "site add", sites=[s.model_dump(include=fields) for s in request.sites]
     )
