@@ -7,3 +7,13 @@
 **Fix.** `RestoreSource` opens both read-only and takes each file from the first that has it intact. Only the restored version is required; each other loss is named.
 
 **Test.** `test_backup_replaces_a_corrupt_chunk_of_the_survivor_and_no_source_changes` and `test_restore_names_a_release_without_an_intact_copy`.
+
+## The versions of earlier backups
+
+**Found by** an independent test of the operator's tools, by a model. With `--survivor`, `version pin` refused an earlier backup's version, although the runbook says to pin it.
+
+**Cause.** Those versions counted as recent only without a survivor.
+
+**Fix.** They always do, and so does the last backup's own version.
+
+**Test.** `test_restore_with_a_survivor_keeps_the_version_of_each_backup`.
