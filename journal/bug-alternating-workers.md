@@ -12,7 +12,7 @@ one stream, and each worker's batch was halved from 40 chunks in turn. In the fa
 **Fix.** If lost connections complete the list, the site sends it whole once, so the next plan uses every worker. After that attempt the list starts again, so a worker that
 resets every connection is still avoided. Timeouts and refused connections are handled as before, because a further attempt could cost a timeout.
 
-In nine traced runs, `close()` took 13-20 s eight times, and 31 s in the one that began with a single worker. Halving the number of chunks that were sent, instead of the batch, was not built:
+The test then passed 12 times in a row. In nine traced runs, `close()` took 13-20 s eight times, and 31 s in the one that began with a single worker. Halving the number of chunks that were sent, instead of the batch, was not built:
 a connection that fails at once would leave batches of one chunk, each with a sync.
 
 **Test.** `test_persistence_returns_to_all_workers_only_after_lost_connections`. `test_worker_that_resets_each_connection_is_avoided` also passes without the fix.

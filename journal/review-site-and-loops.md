@@ -26,9 +26,13 @@ A model examined each. "Read" means that the code was read and nothing was run.
 | The key of an exit survives a restart by `torchrun` | Reproduced and [fixed](bug-late-rank.md) |
 | An early exit ignores the other ranks' inputs | Reproduced, and [fixed](bug-data-on-another-rank.md) only for SIGTERM in `finish_step` |
 | SIGTERM during `close()` of the loop skips a `finally` clause | Reproduced for a save of under 1 s, and [fixed](bug-sigterm-during-break.md) |
+| A job with its own SIGTERM handler ignores a signal that arrives just before it reads its standard input | Reproduced three times, with the main thread still in that read. A Python program without blockfed, with one busy thread, hung likewise in 3 of 20 runs. Unchanged. |
 
 ## Stalled disks
 
 `python -m benchmarks.stalled_disks` runs a reader, two uploaders and two continuous sites whose reads, writes and syncs stall, while workers are killed.
 In 600 s, with 241 stalls and 63 kills, all 583 checks of a version or a module passed, all 192 uploads counted, and 20 continuous jobs ended without an error.
 A run with four readers alone had 1,283 intact fetches and no error, with 607 stalls and 254 kills.
+
+Both were repeated after the fix of [alternating workers](bug-alternating-workers.md), on a machine with a load of 65 to 100. The four readers had 1,046 intact fetches and no error in 1,560 s, with 515 stalls and 217 kills.
+The benchmark, with seed 302, had 237 stalls and 64 kills in 600 s: all 580 checks passed, all 192 uploads counted, and 20 continuous jobs ended without an error.
