@@ -73,9 +73,8 @@ Each run took 200 s, on an overloaded machine. For two of them, a copy of `site_
 | 4f28549 | 3 | `max_local_epochs = 0.15`, more SIGKILLs | 28 | 83 | No violation |
 | 4f28549 | 5 | `max_local_epochs = 0.15`, masked | 4 | 83 | **6 expired steps counted half, and 5 steps were lost**, in one block of one site |
 
-The last result is an [open bug](../docs/known-issues.md#training-loops), which 0.3.0 has too. After SIGTERM, `join_federation` saves a held block's progress and the round's steps as one
-change from the base. When the hold expires, the next job carries half of that whole change. Its 12 examples exceeded the limit of 10.5, so all but the first step of that round were left out.
-A fix needs the held values in the file, apart from the later steps. None was tried.
+The last result is a [bug](bug-expired-progress-after-sigterm.md) that 0.3.0 has too. The next job carried half of the expired progress. Its 12 examples exceeded the limit of 10.5,
+so all but the first step of that round were left out.
 
 The old checker reports the 5 lost steps too. The first version of the factor rule accepted the 6 expired ones as carried progress, and was tightened after that run; the table has the final checker's results.
-Held progress that SIGTERM saved with later steps is also halved if other sites change the block. The checker accepts that, because [pytorch.md](../docs/pytorch.md#the-loop) states it.
+The checker also accepts half of held progress whose block other sites have changed, which an update that never entered the outbox still leaves.

@@ -1,10 +1,16 @@
 """Held progress in a saved file expires as it would in a running job."""
 
-import pytest
+import contextlib
 
+import pytest
+import torch
+
+from blockfed.site.policy import PolicyError
 from blockfed.torch import join_federation
+from blockfed.torch.progress import ProgressStore
 from blockfed.torch.termination import EXIT_STATUS
-from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
+from tests.torch_adapter.test_continuous import join_site
 from tests.torch_adapter.test_resume import run_job, run_round
 from tests.torch_adapter.test_termination import (
     start_process,  # noqa: F401
@@ -12,27 +18,139 @@ from tests.torch_adapter.test_termination import (
     wait_for_exit_code,
 )
 
-MERGED_WITH_LATER_STEPS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the file does not separate it from the later steps"
-)
+
+def train_round(model, training_round, index):
+    train_step(model, index)
+    training_round.finish_step(COUNTS, example_count=10**index)
 
 
-def terminate_round(site_directory, has_step):
+def skip_round(model, training_round, index):
+    pass
+
+
+def train_common_block(model, training_round, index):
+    model.common[index].neg().backward()
+    model.rare.grad = torch.zeros_like(model.rare)
+    decayed_group = {"params": [model.rare], "weight_decay": 0.01}
+    torch.optim.SGD([{"params": [model.common]}, decayed_group], lr=1).step()
+
+
+def train_after_reset(model, training_round, index):
+    """Beside another edit, a reset does not get the held progress again."""
+    train_step(model, index)
+    with torch.no_grad():
+        model.rare.zero_()
+        model.common.add_(0.5)
+    train_step(model, index)
+
+
+def train_by_hand(model, training_round, index):
+    model.rare.data[index] += 1
+
+
+def terminate_round(site_directory, train, index):
     model = StepModel()
-    for _ in join_federation(model, site_directory):
-        if has_step:
-            train_step(model, 1)
+    for training_round in join_federation(model, site_directory):
+        train(model, training_round, index)
         terminate_and_wait()
 
 
-@pytest.mark.parametrize("has_step", [False, pytest.param(True, marks=MERGED_WITH_LATER_STEPS)])
-def test_held_progress_expires_after_sigterm(federation, start_process, has_step):  # noqa: F811
-    run_round(site_directory := federation.enroll_site(), [0])
-    federation.commit_updates()  # holds `rare`
-    process = start_process(terminate_round, site_directory, has_step)
-    if (exit_code := wait_for_exit_code(process)) != EXIT_STATUS:
-        pytest.fail(f"the job ended with {exit_code=}")
+@pytest.fixture
+def site_directory(federation):
+    """Step 0 of `rare` is held."""
+    model, site_directory = StepModel(), federation.enroll_site()
+    for training_round in join_federation(model, site_directory, timeout=TIMEOUT):
+        train_round(model, training_round, 0)
+        training_round.submit(COUNTS)
+        break
+    federation.commit_updates()
+    return site_directory
+
+
+@pytest.fixture
+def run_terminated_round(site_directory, start_process):  # noqa: F811
+    def run_process(train, index=1):
+        process = start_process(terminate_round, site_directory, train, index)
+        assert wait_for_exit_code(process) == EXIT_STATUS
+
+    return run_process
+
+
+def expire_progress(federation):
     for _ in range(2):  # step 0 is then 3 rounds old, and max_staleness is 2
         federation.cluster.close_round(TIMEOUT)
 
-    assert run_job(site_directory).rare[0].item() == 0
+
+def read_record(site_directory):
+    record = (store := ProgressStore(site_directory)).read_progress(is_claimed=False).record
+    store.release_progress()
+    return record
+
+
+@pytest.mark.parametrize(
+    ("train", "expected_value"),
+    [(skip_round, 0), (train_round, 0.5), (train_after_reset, 0.5), (train_by_hand, 0.5)],
+)
+def test_held_progress_expires_after_sigterm(
+    federation, site_directory, run_terminated_round, train, expected_value
+):
+    run_terminated_round(train)
+    expire_progress(federation)
+
+    assert run_job(site_directory).rare[:2].tolist() == [0, expected_value]
+
+
+def test_expired_block_without_later_training_is_not_carried(
+    federation, site_directory, run_terminated_round
+):
+    run_terminated_round(train_common_block)
+    assert read_record(site_directory).trained_blocks == {"common"}
+    expire_progress(federation)
+
+    assert not run_job(site_directory).rare.any()
+
+
+@pytest.mark.parametrize(
+    ("is_expired", "expected_values"), [(False, [0.5, 0.5, 0.5]), (True, [0, 0.25, 0.25])]
+)
+def test_terminated_jobs_of_one_round_keep_their_steps_apart_from_held_progress(
+    federation, site_directory, run_terminated_round, is_expired, expected_values
+):
+    for index, train in enumerate([train_round, train_round, skip_round], 1):
+        run_terminated_round(train, index)
+    record = read_record(site_directory)
+    if is_expired:
+        expire_progress(federation)
+    run_round(site_directory)
+    federation.submit_rare_update()
+    federation.commit_updates(2)
+
+    assert record.kept_examples["rare"] == {"rare": 1}
+    assert record.trained_examples["rare"] == {"rare": 110}
+    assert federation.fetch_values("rare", 3) == expected_values
+
+
+def test_held_progress_of_a_changed_block_is_dropped_after_sigterm(
+    federation, site_directory, run_terminated_round
+):
+    run_terminated_round(train_round)
+    for _ in range(2):
+        federation.submit_rare_update()
+    federation.commit_updates(2)
+
+    assert run_job(site_directory).rare[:2].tolist() == [0, 0.5]
+
+
+@pytest.mark.xfail(
+    raises=AssertionError, strict=True, reason="the snapshot has overwritten the held values"
+)
+def test_held_progress_expires_after_an_unsent_continuous_update(federation, site_directory):
+    policy = (policy_path := site_directory / "policy.toml").read_text()
+    policy_path.write_text('allowed_metrics = ["loss"]\n')
+    with contextlib.suppress(PolicyError), join_site(model := StepModel(), site_directory) as site:
+        train_steps(site, model, [1])
+        site.record_metrics({"accuracy": 1})
+    policy_path.write_text(policy)
+    expire_progress(federation)
+
+    assert run_job(site_directory).rare[:2].tolist() == [0, 0.5]

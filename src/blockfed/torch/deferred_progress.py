@@ -126,6 +126,7 @@ class DeferredProgress:
         self._blocks = {name: binding.schema.tensors[name].block for name in self._values}
         self._restored_names: set[str] = set()
         self._logged_names: set[str] = set()  # as reset
+        self._replaced_names: set[str] = set()  # by unobserved training before their restore
         self._edit_digests: dict[str, bytes] = {}  # if edited before their restore
         self._frozen_digests: dict[str, bytes] = {}  # if edited before the first restore
         self._probes: dict[str, _Probe] = {}  # by block
@@ -229,6 +230,12 @@ class DeferredProgress:
     def record_restore(self) -> None:
         """Call it again once the written tensors have reached the shards."""
         self._session.revert_check.record_progress({self._blocks[x] for x in self._restored_names})
+
+    def list_names_with_progress(self) -> set[str]:
+        """Return the restored tensors, except those that the program has reset or replaced."""
+        live = self._find_live_tensors()
+        names = (self._restored_names & live.keys()) - self._logged_names - self._replaced_names
+        return {name for name in names if not self._is_reset(name, live[name])}
 
     @torch.no_grad()
     def subtract_progress(self) -> dict[str, Tensor]:
@@ -421,6 +428,7 @@ class DeferredProgress:
                 format_names(conflicting_names),
             )
         elif conflicting_names:
+            self._replaced_names.update(conflicting_names)
             log_drop({self._blocks[name] for name in conflicting_names}, UNOBSERVED_TRAINING)
         return results
 

@@ -7,7 +7,7 @@ import logging
 import sys
 import threading
 import time
-from collections.abc import Generator, Mapping
+from collections.abc import Collection, Generator, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import SupportsFloat
@@ -27,7 +27,7 @@ from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.deferred_progress import DeferredProgress
 from blockfed.torch.evaluation_state import advance_in_training_mode, use_training_mode
-from blockfed.torch.examples import StepExamples, convert_step_examples
+from blockfed.torch.examples import Counts, StepExamples, convert_step_examples, subtract_counts
 from blockfed.torch.excess_steps import ExcessStepReverter
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.gradients import is_capturing_graph
@@ -380,16 +380,7 @@ class TrainingRound:
             explicit_blocks | resumption.blocks,
         )
         omitted = resumption.build_omitted_progress(resumption.blocks - blocks)
-        kept = replace(resumption.kept_blocks)
-        kept.discard_blocks(resumption.blocks - blocks)
-        values = select_tensors(session.binding, blocks, TensorKind.PARAMETER)
-        progress = add_trained_blocks(
-            kept.build_progress(base.id, values, {}),
-            blocks,
-            {name: convert_to_tensor(base.tensors[name]) for name in values},
-            self._limiter.examples.list_block_counts(),
-            resumption.step_count - kept.step_count + self._steps.step_count,
-        )
+        progress = self._build_interrupted_progress(base, blocks, counts, explicit_blocks)
         if progress.has_nan_values:
             logger.warning("the round's training is dropped: it has NaN values")
             return
@@ -398,6 +389,38 @@ class TrainingRound:
         if ambiguous_blocks:
             names = session.binding.get_tensors(session.binding.shared_blocks - ambiguous_blocks)
             self._save_unsubmitted_training({x: convert_to_tensor(base.tensors[x]) for x in names})
+
+    def _build_interrupted_progress(
+        self, base: Version, blocks: set[str], counts: Counts, explicit_blocks: Collection[str]
+    ) -> SavedProgress:
+        """A kept block's snapshot is its held progress, so no later job carries that progress."""
+        session, resumption = self._session, self._resumption
+        kept = replace(resumption.kept_blocks)
+        kept.discard_blocks(resumption.blocks - blocks)
+        held_values, held_examples = resumption.select_held_progress()
+        held_names = self._progress.list_names_with_progress() & held_values.keys()
+
+        def read_snapshot(name: str) -> Tensor:
+            if name in held_names:
+                return held_values[name].to(session.binding.tensors[name].dtype)
+            return convert_to_tensor(base.tensors[name])
+
+        trained_blocks = blocks.difference(kept.blocks)
+        if kept.blocks:
+            kept_counts = {block: counts[block] for block in kept.blocks}
+            trained_blocks |= session.select_trained_blocks(
+                read_snapshot, kept_counts, {*explicit_blocks, *resumption.list_unmerged_blocks()}
+            )[0]
+        values = select_tensors(session.binding, blocks, TensorKind.PARAMETER)
+        names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
+        examples = self._limiter.examples.list_block_counts()
+        return add_trained_blocks(
+            kept.build_progress(base.id, values, held_examples),
+            trained_blocks,
+            {name: read_snapshot(name) for name in names},
+            {x: subtract_counts(examples[x], held_examples.get(x, {})) for x in blocks},
+            resumption.step_count - kept.step_count + self._steps.step_count,
+        )
 
     def _save_unsubmitted_training(self, replacements: Mapping[str, Tensor]) -> None:
         save_unsubmitted_training(
