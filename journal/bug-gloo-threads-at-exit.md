@@ -6,7 +6,10 @@
 
 **Fix.** The log's callback is a weak reference. `close` cannot drop the groups, because the owner calls it while the ranks still exchange heartbeats.
 
-**Still open.** Under `join_continuously`, the first rank keeps its group too, and aborted in 7 of 128 such jobs. The last transfer ends with an exception
-when the client closes, and that traceback forms a cycle which references the module. `gc.collect()` before `destroy_process_group` left no thread.
+**The first rank.** Under `join_continuously`, it kept its group too, and aborted in 7 of 128 such jobs. The last transfer ends with an exception
+when the client closes, and that traceback formed a cycle which referenced the module. So did an update below `min_example_count`, in both loops.
+The loops now delete those futures, and the exit waits up to 2 s for the last transfer's thread.
+
+**Rejected by reasoning.** `traceback.clear_frames`, which can finalize a suspended coroutine, and removing the traceback, which the program may still print.
 
 **Test.** `tests/torch_adapter/test_rank_references.py`.

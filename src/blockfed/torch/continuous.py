@@ -199,6 +199,7 @@ class ContinuousSite:
         parameter_blocks: dict[str, str] = {}
 
         def connect_to_cluster() -> None:
+            after_client = self._resources.enter_context(contextlib.ExitStack())
             client = Client(site_directory)
             self._resources.callback(self._close_client, client)
             selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
@@ -209,6 +210,7 @@ class ContinuousSite:
             parameter_blocks.update(find_parameter_blocks(session.binding))
             self._merger = Merger(session, self.example_counts)
             self._resources.callback(delattr, self, "_merger")  # frees both host copies
+            self._resources.callback(self._merger.close, after_client)
             self._resources.callback(termination.defer_exit()(self._merger.save_snapshot))
             self._resources.callback(session.save_after_interruption)
 

@@ -315,6 +315,8 @@ class TrainingRound:
             return write.result.result()
         except UpdateCancelledError as error:
             raise TimeoutError(f"the leader did not reply in time: {error}") from None
+        finally:
+            del write.result  # its error's traceback would keep the module in a reference cycle
 
     def _end_round(self) -> None:
         try:

@@ -12,6 +12,7 @@ import sys
 import time
 from collections.abc import Collection, Mapping
 from concurrent.futures import Future, wait
+from contextlib import ExitStack
 from dataclasses import replace
 from typing import NamedTuple, SupportsFloat
 
@@ -213,6 +214,7 @@ class Merger:
         self._session.prepare_load(result.version)
         self._session.revert_check.verify(self._session.binding)
         base_number, self.base, self._transfer = transfer.base.number, result.version, None
+        transfer.close()
         self._record_info(result.info)
         self._base_info, self._paused_seconds, self._unsent_progress = self._info, 0, None
         self.limiter.start_round()
@@ -336,6 +338,12 @@ class Merger:
             self.log_dropped_steps("the update before them failed")
         if transfer and transfer.error and not isinstance(transfer.error, UpdateCancelledError):
             raise transfer.error
+
+    def close(self, after_client: ExitStack) -> None:
+        """`after_client` must close after the client, whose closing ends the last transfer."""
+        self._reports.clear()  # a failed report's traceback references this object
+        if self._transfer:
+            after_client.callback(self._transfer.close)
 
     def _resume_progress(self, resumption: Resumption) -> None:
         omitted_blocks = resumption.blocks.difference(self._compute_counts())

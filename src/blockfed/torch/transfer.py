@@ -1,7 +1,9 @@
 """The transfers between a snapshot and its merge, on a background thread."""
 
+import sys
 import threading
 import time
+from concurrent.futures import wait
 from typing import NamedTuple
 
 from blockfed.client.version_cache import Version
@@ -12,6 +14,8 @@ from blockfed.site.rounds import RoundInfo
 from blockfed.torch.background import run_in_background
 from blockfed.torch.outbox_write import OutboxWrite
 from blockfed.torch.session import SiteSession, log_refusal, wait_for_outcome
+
+CLOSE_TIMEOUT_SECONDS = 2  # for the thread to see that the client is closed
 
 
 class TransferResult(NamedTuple):
@@ -47,6 +51,18 @@ class BackgroundTransfer:
         self.result = run_in_background(
             self._await_resumed_updates if is_resumed else self._send_update
         )
+
+    def close(self) -> None:
+        """Call it once `result` is done or the client is closed. It deletes the futures.
+
+        Their errors' tracebacks reference this object. That cycle would keep the module, and with
+        it Gloo's threads, alive after `destroy_process_group`.
+        """
+        if not sys.is_finalizing() and wait([self.result], CLOSE_TIMEOUT_SECONDS).done:
+            del self.result
+            self.error = None
+            if self.write:
+                del self.write.result
 
     def _send_update(self) -> TransferResult:
         started_at, outcome = time.monotonic(), None
