@@ -63,5 +63,5 @@ The tests are `test_reloaded_head_keeps_its_held_progress` and `test_adapter_of_
 first rank. A collective in every step would block ranks with uneven inputs, and shards would not agree by value. Neither was built.
 
 **False warnings.** An independent test, by a model, found that a reset of some rows after each step logged lost progress at each step, if those rows covered the sample.
-The whole tensor is now compared first; where several ranks prevent that, a tensor is reported once in a round. The sampler also raised for lazy parameters, which it now skips.
-Test: `test_reset_of_some_rows_after_each_step_logs_no_lost_progress`.
+The whole tensor is now compared first. On several ranks, where no restore follows, the warning remained once in each round, until the step's start got that comparison too. The sampler also raised for lazy parameters, which it now skips.
+Tests: `test_reset_of_some_rows_after_each_step_logs_no_lost_progress`, and `tests/torch_adapter/test_rank_resets.py`.

@@ -138,6 +138,7 @@ class DeferredProgress:
         self._stepped_paths: set[frozenset[str]] = set()  # of each optimizer
         if self._values:
             self._reloads = ReloadLog(binding.model)  # first, because the schedule reads it
+            observe_step_starts(self)
             observe_steps(self)
             self._schedule = RestoreSchedule(tracker, self.restore_before_step, self._has_reset)
 
@@ -221,6 +222,11 @@ class DeferredProgress:
         self._log_resets(names)
         return paths
 
+    def record_step_start(self, optimizer: Optimizer) -> None:
+        """On several ranks, no restore follows a reset, so none compares the whole tensors."""
+        if self.is_ignoring_steps and self._list_reset_names() and not is_capturing_graph():
+            self._confirm_resets(self._find_live_tensors())
+
     def record_step(self, optimizer: Optimizer) -> None:
         if self._list_reset_names():
             ids, live = set(map(id, list_parameters(optimizer))), self._find_live_tensors()
@@ -281,6 +287,16 @@ class DeferredProgress:
         paths = self._reloads.reset_paths if self._reloads else ()
         return [name for name in self._values if self._loaded_paths[name] in paths] if paths else []
 
+    def _confirm_resets(self, live: Mapping[str, Tensor]) -> list[str]:
+        """Compare whole tensors, because a reset of some rows may cover a whole sample."""
+        assert self._reloads is not None
+        sampled_names = self._list_reset_names()
+        names = [name for name in sampled_names if self._is_reset(name, live[name])]
+        self._reloads.reset_paths -= {
+            self._loaded_paths[x] for x in sampled_names if x not in names
+        }
+        return names
+
     def _mark_reloaded_names(self, live: Mapping[str, Tensor]) -> None:
         """Make the reloaded part of a block due again, if no parameter can have its progress.
 
@@ -288,11 +304,7 @@ class DeferredProgress:
         """
         if not self._reloads:
             return
-        sampled_names = self._list_reset_names()  # a reset of some rows may cover a whole sample
-        names = [name for name in sampled_names if self._is_reset(name, live[name])]
-        self._reloads.reset_paths -= {
-            self._loaded_paths[x] for x in sampled_names if x not in names
-        }
+        names = self._confirm_resets(live)
         if self._reloads.has_other_edits:
             return
         if any((live[name] != live[name].flatten()[0]).any() for name in names):
