@@ -152,6 +152,21 @@ def test_group_is_reused_only_if_it_is_idle_on_every_rank(tmp_path):
     torch.multiprocessing.spawn(start_rank, (acquire_unusable_groups, tmp_path), nprocs=2)
 
 
+def acquire_group_after_a_restart(rank, model):
+    """As after a restart by `torchrun`, each group has the name and the store of the last one."""
+    for late_rank in (None, 0, 1):
+        time.sleep(rank == late_rank)  # the other rank reads the store first
+        group = acquire_group(timedelta(seconds=TIMEOUT), [0, 1])
+        distributed.barrier(group)
+        distributed.destroy_process_group(group)
+        del group
+        distributed.barrier()
+
+
+def test_group_reads_no_address_from_before_a_restart(tmp_path):
+    torch.multiprocessing.spawn(start_rank, (acquire_group_after_a_restart, tmp_path), nprocs=2)
+
+
 def join_after_a_restart(rank, model, node_count):
     """As under `torchrun`, the store has the keys of an attempt in which only rank 0 arrived."""
     group = distributed.group.WORLD

@@ -5,6 +5,7 @@ See journal/bug-gloo-group-leak.md for why none is destroyed.
 
 import contextlib
 import json
+import os
 import secrets
 import weakref
 from collections.abc import Iterator
@@ -44,8 +45,9 @@ def acquire_group(timeout: timedelta | None, ranks: list[int] | None = None) -> 
         _states[group].is_released = False
         return group
     group = distributed.new_group(ranks, timeout, "gloo", use_local_synchronization=bool(ranks))
-    prefixes = [f"blockfed/pool/{secrets.token_hex(8)}"]
-    distributed.broadcast_object_list(prefixes, distributed.get_global_rank(group, 0), group)
+    prefixes = [""] * group.size()
+    distributed.all_gather_object(prefixes, f"blockfed/pool/{secrets.token_hex(8)}", group)
+    _delete_address(group)
     _states[group] = _GroupState(ranks, timeout, prefixes[0])
     return group
 
@@ -69,6 +71,16 @@ def record_failure(group: Any) -> Iterator[None]:
 
 def get_store(group: Any) -> Any:
     return distributed.distributed_c10d._get_process_group_store(group)
+
+
+def _delete_address(group: Any) -> None:
+    """Call it once every rank has connected, as a completed `all_gather_object` shows.
+
+    `torchrun` keeps the store in a restart, where a group of the same name would read the address.
+    """
+    if "TORCH_GLOO_LAZY_INIT" not in os.environ:  # such a group may read it later
+        with contextlib.suppress(RuntimeError):  # the store cannot delete keys
+            get_store(group).delete_key(f"cpu//0/{group.rank()}")
 
 
 def _select_idle_group(groups: list[Any]) -> Any:
