@@ -78,3 +78,18 @@ so all but the first step of that round were left out.
 
 The old checker reports the 5 lost steps too. The first version of the factor rule accepted the 6 expired ones as carried progress, and was tightened after that run; the table has the final checker's results.
 The checker also accepts half of held progress whose block other sites have changed, which an update that never entered the outbox still leaves.
+
+## After the fix of expired progress
+
+The script and the checker were unchanged. Each run took 200 s, on an overloaded machine. A seed fixes the faults, but not the sites' jobs or the timing, so seed 5 does not repeat the failing history.
+
+| Seed | Settings | Versions | Result |
+|---|---|---|---|
+| 5, twice | `max_local_epochs = 0.15`, masked | 79, 81 | No violation |
+| 7 | `max_local_epochs = 0.15`, masked | 92 | No violation |
+| 3, 4, 5 | `max_local_epochs = 0.15` | 85, 89, 102 | No violation |
+| 6 | | 84 | No violation |
+| 2 | | 83 | **11 steps were lost**, in one block of one site |
+
+With seed 2, a continuous job took a snapshot 20 ms after the operator had returned its modality, and did not know that yet. The snapshot lacked the block, so the merge did not carry
+its later steps. 0.3.0 has this [open bug](../docs/known-issues.md#training-loops) too. A snapshot of blocks that the site may not train would cost their memory, and would also carry steps from before the operator's command. It was not built.

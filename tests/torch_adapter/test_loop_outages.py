@@ -6,6 +6,8 @@ import signal
 import subprocess
 import sys
 
+import pytest
+
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation
 from blockfed.torch.termination import EXIT_STATUS
@@ -106,6 +108,21 @@ def test_new_modality_does_not_end_a_loop_without_its_block(tmp_path, caplog):
 
     assert model.common[:4].tolist() == [1, 1, 0.5, 0]
     assert "the module lacks its blocks 'rare'" in caplog.text
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the snapshot lacks the block")
+def test_steps_after_a_new_modality_are_carried(tmp_path):
+    inputs = write_inputs(tmp_path, COMMON_CONFIG + RARE_BLOCK, names := ["common", "rare"])
+    with LocalCluster(*inputs, tmp_path / "cluster", 1, 1) as cluster:
+        model, site_directory = build_model(names), cluster.enroll_site("site", ["common"])
+        with join_site(model, site_directory, dict.fromkeys(names, 1)) as site:
+            train_steps(site, model, range(2))
+            site.wait_for_upload()
+            cluster.operator.update_site("site", modalities=names)
+            train_steps(site, model, [2])
+            wait_for_merge(site, cluster.close_round(TIMEOUT))
+
+    assert (model.common[2].item(), model.rare[2].item()) == (0.5, 0.5)
 
 
 def test_extension_does_not_age_held_progress(tmp_path):
