@@ -21,3 +21,5 @@ The last batch now also gets the rows that the epoch's earlier ones lacked. Givi
 Test: `test_short_batch_out_of_order_counts_each_example_once`.
 
 **Still open** for a loader with its own iterator or with `in_order=False`, and for several loaders. The tensor alone cannot decide: 6 rows are 6 examples in one program, and 2 packed ones in another.
+Nor can it with `batch_size=1`: an item with 4 rows is a whole batch, or one example's tokens, with the same loader and values. It counts as one example, which never
+weakens the example threshold (`test_item_that_is_a_whole_batch_counts_its_rows`).

@@ -22,6 +22,7 @@ It was undone too, because another such test found silently wrong values in jobs
 - `predict` calls `eval()` without `on_evaluate`, so a later merge of an adapter went unnoticed, and `train()` partly undid its reset: 20 units counted twice.
 
 Only the program knows where its edit is, so the documented workaround is its own callback, which `TrainingModeCallback` tests.
+An independent test, by a model, found that it needs a `finally` clause too: SIGTERM in an evaluation skips `on_train_end`, and a resumed job sent -4.95 units for +5.25. With that clause, it sent the expected value.
 
 Keeping the last snapshot, or raising, if the exit's mode differs from that snapshot's was rejected by reasoning, without a run. A job that resumes in evaluation mode
 sends the lead with its first snapshot, and its exit in evaluation mode retracts it. Without that exit, every such job would add the lead once.

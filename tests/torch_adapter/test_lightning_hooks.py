@@ -360,6 +360,15 @@ def test_tokens_of_a_packed_batch_are_not_examples(federation, caplog, options):
     assert "pass count_examples" not in caplog.text
 
 
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its rows may be one item's tokens")
+def test_item_that_is_a_whole_batch_counts_its_rows(federation):
+    loader = torch.utils.data.DataLoader([torch.zeros(4, 3)], collate_fn=operator.itemgetter(0))
+    build_trainer(federation.enroll_site(), {"rare": 4}).fit(ImageListModule(), loader)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": 4}
+
+
 class DelayedExamples:
     """Example 0 is returned only after the trainer has received another worker's batch."""
 

@@ -1,0 +1,96 @@
+"""Jobs that a launcher or a trainer ends without a hook for the callback."""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.torch_adapter.step_model import TIMEOUT
+
+LAUNCHER = """
+import os, signal, sys, time
+import torch
+from blockfed.torch import join_continuously
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_steps
+
+def run_rank(rank, launcher_pid):
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job ignores it
+    with join_continuously(model := StepModel(), sys.argv[1], COUNTS) as site:
+        train_steps(site, model, [0, 1])
+        os.kill(launcher_pid, signal.SIGTERM)
+        time.sleep(TIMEOUT)
+
+torch.multiprocessing.start_processes(run_rank, (os.getpid(),), start_method="fork")
+"""
+HUGGING_FACE_JOB = """
+import sys, torch, transformers
+from blockfed.torch.hugging_face import FederationCallback
+from tests.torch_adapter.step_model import COUNTS, StepModel
+
+class LossModel(StepModel):
+    def forward(self, index):
+        return {"loss": super().forward(index).sum()}
+
+class ExitCallback(transformers.TrainerCallback):
+    def on_step_end(self, *_, **__):
+        sys.exit(0)
+
+arguments = transformers.TrainingArguments(
+    "output", use_cpu=True, optim="sgd", learning_rate=1, max_grad_norm=0
+)
+callbacks = [FederationCallback(sys.argv[1], COUNTS), ExitCallback()]
+rows = [{"index": 0}]
+transformers.Trainer(LossModel(), arguments, train_dataset=rows, callbacks=callbacks).train()
+"""
+LIGHTNING_JOB = """
+import pathlib, sys, time
+from blockfed.torch.session import SiteSession
+from tests.torch_adapter import test_lightning
+
+def fail_second_rank(module, batch, batch_index):
+    if batch_index == module.global_rank == 1:
+        raise ValueError("a corrupt record")
+
+def save_slowly(session, save=SiteSession.save_after_interruption):
+    time.sleep(15)  # three of Lightning's polls of the other ranks
+    save(session)
+
+test_lightning.StepModule.on_train_batch_start = fail_second_rank
+SiteSession.save_after_interruption = save_slowly
+test_lightning.fit_module(pathlib.Path(sys.argv[1]), [0, 1, 2, 3], strategy="ddp", devices=2)
+"""
+
+
+def run_job(source, site_directory, directory):
+    """Return once every rank has exited, which closes the pipes."""
+    (path := directory / "job.py").write_text(source)
+    environment = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2])}
+    command = [sys.executable, path, site_directory]
+    return subprocess.run(
+        command, cwd=directory, env=environment, capture_output=True, text=True, check=False
+    )
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the ranks get SIGINT")
+def test_sigterm_to_the_launcher_submits_the_steps(federation, tmp_path):
+    run_job(LAUNCHER, federation.enroll_site(), tmp_path)
+    federation.cluster.close_round(TIMEOUT)
+
+    assert federation.fetch_values("common", 3) == [1, 1, 0]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no hook reports the exit status")
+def test_exit_from_a_hugging_face_callback_submits_the_steps(federation, tmp_path):
+    run_job(HUGGING_FACE_JOB, federation.enroll_site(), tmp_path).check_returncode()
+    federation.cluster.close_round(TIMEOUT)
+
+    assert federation.fetch_values("common", 2) == [1, 0]
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Lightning kills the first rank")
+def test_slow_save_outlasts_an_exception_on_another_rank(federation, tmp_path):
+    run_job(LIGHTNING_JOB, site_directory := federation.enroll_site(), tmp_path)
+
+    assert (site_directory / "private.safetensors").exists()
