@@ -2,12 +2,22 @@
 
 import asyncio
 import functools
+import math
 import random
 from collections import Counter
 
 import pytest
 
-from blockfed.protocol import control, masks, membership, operators, replicas, sites
+from blockfed.protocol import (
+    control,
+    masks,
+    membership,
+    operators,
+    persistence,
+    replicas,
+    sites,
+    workers,
+)
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator import schedule
@@ -216,6 +226,43 @@ def test_lost_update_of_an_offline_member_holds_its_blocks_unless_it_is_persiste
         node.start()
 
     run_with_history(scenario)
+
+
+@pytest.mark.parametrize("delay_seconds", [40, math.inf])
+@pytest.mark.parametrize("is_persisted", [False, True])
+def test_sealed_round_waits_for_a_slow_member_for_one_duration(is_persisted, delay_seconds):
+    async def scenario(simulation):
+        MaskAuditor(simulation)
+        await simulation.wait_for_progress()
+        change = control.SettingsChange(values={"rounds.duration_seconds": 60})  # extended by 12 s
+        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+        number = await pause_complete_round(simulation)
+        node, scheduler = simulation.workload.sites[3].node, simulation.scheduler
+        if is_persisted:
+            task = node.loop.create_task(node.service.persist_updates())
+            await simulation.wait_until(task.done, "the update is persisted")
+            node.crash()
+
+        def drop_request(step, _is_reply, caller, *_):
+            if step == workers.FINALIZE.path and not crash_times:
+                crash_times.append(scheduler.now)
+                crash_workers(simulation)
+            is_resend = step == sites.STAGE_CHUNKS.path and caller is node
+            is_delayed = crash_times and scheduler.now < crash_times[0] + delay_seconds
+            is_dropped = is_delayed and (is_resend or step == persistence.LIST_PERSISTED.path)
+            return math.inf if is_dropped else None
+
+        crash_times = []
+        simulation.cluster.fabric.step_observers.append(drop_request)
+        await set_paused(simulation, False)
+        await simulation.wait_until(lambda: crash_times, "the round is sealed")
+
+        record = await wait_for_record(simulation, number)
+        held_blocks = LAST_SITE_BLOCKS if math.isinf(delay_seconds) else ()
+        assert get_hold_reasons(record) == dict.fromkeys(held_blocks, "sealed_update_lost")
+        assert scheduler.now - crash_times[0] < 80
+
+    run_without_history(scenario)
 
 
 @pytest.mark.parametrize("step", [masks.SEAL_ROUND.path, masks.READ_MASK_SUMS.path])

@@ -244,8 +244,27 @@ class Driver:
             self._context.schedule.restrict_extension(members.keys() & state_store.sites.keys())
             is_paused, is_complete = False, True  # every other update waits for the commit
         return self._context.schedule.get_cutoff(
-            now, accepted_sites, is_paused=is_paused, is_complete=is_complete
+            now,
+            accepted_sites,
+            is_paused=is_paused,
+            is_complete=is_complete,
+            has_returning_member=self._has_returning_member(now),
         )
+
+    def _has_returning_member(self, now: float) -> bool:
+        """Return whether a voided update of a sealed round is being resent, or is persisted."""
+        context, open_round = self._context, self._context.state_store.round
+        if not open_round.has_lost_updates:
+            return False
+        timeout = context.federation.cluster.upload_stall_seconds
+        lost_sites = open_round.sealed_updates.keys() - open_round.updates.keys()
+        for site in lost_sites & context.state_store.sites.keys():
+            declarations = [u.declaration for u in context.persisted.list_site_updates(site)]
+            if (upload := context.uploads.by_site.get(site)) and now - upload.active_at < timeout:
+                declarations.append(upload.declaration)
+            if any(open_round.has_sealed_update(site, d) for d in declarations):
+                return True
+        return False
 
     async def _ensure_assignment(self) -> Assignment | None:
         """Return an assignment to exactly the eligible workers, or None if there is no worker."""

@@ -15,6 +15,7 @@ class Schedule:
         # The clamp bounds the effect of an earlier leader's wrong clock.
         self.deadline = now + min(seconds_to_deadline, duration_seconds * (1 + MIN_ROUND_FRACTION))
         self.is_close_requested = False
+        self._duration_seconds = duration_seconds
         self._extension_seconds = min(
             max(duration_seconds / 5, MIN_EXTENSION_SECONDS), MAX_EXTENSION_SECONDS
         )
@@ -47,9 +48,18 @@ class Schedule:
             self.due_at = self._cutoff = None
 
     def get_cutoff(
-        self, now: float, accepted_sites: Container[str], *, is_paused: bool, is_complete: bool
+        self,
+        now: float,
+        accepted_sites: Container[str],
+        *,
+        is_paused: bool,
+        is_complete: bool,
+        has_returning_member: bool = False,
     ) -> float | None:
-        """Return the time by which an upload must be complete, or None while the round is open."""
+        """Return the time by which an upload must be complete, or None while the round is open.
+
+        `has_returning_member` extends it for up to a duration: a sealed update has no later round.
+        """
         is_due = self.is_close_requested or (
             not is_paused and (is_complete or now >= self.deadline)
         )
@@ -61,6 +71,7 @@ class Schedule:
                 now < until and site not in accepted_sites
                 for site, until in self._awaited_until.items()
             )
+            is_extended |= has_returning_member and now < self.due_at + self._duration_seconds
             self._cutoff = None if is_extended else now
         return self._cutoff
 
