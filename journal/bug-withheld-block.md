@@ -34,3 +34,7 @@ Even a lower weight has a bound. The default policy refuses a weight below the c
 Beyond 14.4 times, no weight satisfies both. Each rule exists because the operator could otherwise isolate an update, so only the site or the service can relax it. The same bound makes the
 guard refuse a count that it would limit: the limit is 80% of the block, which 300,000 examples beside 300 miss by a factor of 70 at the policy's minimum.
 If the update were accepted, it would hold the block for everyone.
+
+**Open: sites that skip rounds.** An independent test, by a model, left an idle round after each one with updates, and the block was held in 6 of 6. The rule reads only the parent's ledger, which then has
+another hold reason and no updates. No fix was built. It needs each block's last members in every ledger, and would refuse a site on weights that may be many rounds old, when the others may not report
+in the round that it sits out. Each hold still raises the alert that names the lasting remedy.
