@@ -1,22 +1,24 @@
-# An attached pruning mask ended the job and dropped its steps
+# An attached pruning mask ends the job and drops its steps
 
-**Found by** an independent test of the trainers, by a model. Under Lightning's `ModelPruning`, the next snapshot raised `ModelMismatchError`, and the private blocks were not saved.
+**Open. Found by** an independent test of the trainers, by a model. Under Lightning's `ModelPruning`, the next snapshot raises `ModelMismatchError`, and the private blocks are not saved.
 
 **Cause.** `torch.nn.utils.prune` renames `weight` to `weight_orig` and adds the buffer `weight_mask`. Each snapshot, merge and save matches the module's names again.
 
-**Fix.** If a pruning hook owns a mask that the federation's model lacks, the mask is not bound, and its parameter is bound under the earlier name. Every such module raised before.
-The mask only stops the site's gradients for its elements, so the update is what the site trained. One warning says that the mask stays at the site.
+**A failed attempt: binding the parameter under its earlier name.** With [this patch](alternatives/attached_pruning_mask.patch), a mask that the federation's model lacks stayed at the site, with one warning.
+Averages, the copy before a validation and a schedule-free iterate used the path before pruning. `ModelPruning`'s default rewind to copies from before the first load raised `StaleWeightsError`, so those
+copies restarted at each load and snapshot. Under differential privacy, a mask raised `PolicyError`. Its own tests passed, and a convolutional network trained for four rounds with a peer.
 
-| What the error had hidden | Treatment |
-|---|---|
-| Averages, the copy before a validation, and a schedule-free iterate at a limit are found by path | They use the path before pruning. |
-| By default, `ModelPruning` rewinds layers to copies from its `setup`, before the first load. With the binding alone, that raised `StaleWeightsError`. | Those copies restart at each load and snapshot, like an average. |
-| Under differential privacy, a mask from before the `PrivateTrainer` may depend on patients | Joining raises `PolicyError`. The trainer's checksums already refuse a later mask. |
+It was undone, because another independent test, by a model, got three wrong results from programs that raise without it:
+
+| Program | Result with the patch | Cause |
+|---|---|---|
+| A pruned encoder, whose calls are not visible, reads zeros for a missing modality | It was published, and its bias moved by 0.03. Without a mask, it raises `AmbiguousTrainingError`. | The placeholder check looks up `weight` and `bias` in four functions. |
+| A frozen `TransformerEncoderLayer` is pruned before a load | It kept its random `out_proj`, and the head's delta was -0.0038 instead of -0.0241. | Attention reads `out_proj.weight` without calling that layer, so no hook recomputes it after the load. |
+| An optimizer with a step hook trains beyond `max_local_epochs`, with a mask from after the round's first step, and an edit before `submit` | 6 steps counted instead of 4. | `StepTracker` caches the paths from before the pruning. |
+
+The wrong guess was that the binding and three lookups by path were all that depends on a parameter's name. Each result has a local remedy, but nothing shows that the list is complete, and an error is safer than a wrong update.
 
 **Rejected by reasoning.** An error at the first masked step would stop programs that call `prune.remove` in time. Sending the masked values would subtract whole weights from
 the version in every round, and the merge would need a second set of values.
 
-**Tests.** `tests/torch_adapter/test_pruning.py`, and two tests in `tests/privacy/test_dp_cluster.py`. The earlier expected failure demanded the steps that the default rewind discards,
-so it now turns the rewind off. A convolutional network also trained for four rounds with a peer under `ModelPruning`: global and structured, in both callback orders, with
-`StochasticWeightAveraging`, and for two rounds until SIGTERM. Two DDP ranks stayed equal in both loops. `EMAWeightAveraging` raised in its own update, which pairs tensors by position.
-FSDP2, DeepSpeed and a GPU were not run with a mask.
+**Test.** `test_steps_under_model_pruning_are_submitted` is an expected failure. It turns the rewind off, which would discard the steps that it expects.

@@ -13,7 +13,7 @@ A model examined each. "Read" means that the code was read and nothing was run.
 | Processes that share a directory exit silently | Not reproduced: `fault_shared_directory.py`, in its own session, had no exit in 93 pauses, 56 kills and 629 committed updates. An earlier test saw the kernel's SIGHUP to an orphaned process group with a stopped member, which would explain it. |
 | A limit of one connection starves a site | Not reproduced. With a worker that ran a tenth of the time, four updates of 8 MiB took 1.4 to 2.5 s, against 1.4 to 1.5 s with 16 connections. That can make a base stale in rounds of 1 s, which were not run. |
 | The rare block misses its target AUC | Reproduced, and [explained by the documented rules](overtraining.md#why-the-cluster-learns-less). No training is lost outside them. |
-| Lightning's `ModelPruning` ends a continuous job | Reproduced and [fixed](bug-pruning-mask.md) |
+| Lightning's `ModelPruning` ends a continuous job | Read: it renames parameters, so the module no longer matches, and the error says so. Unchanged, and now documented. |
 | `blockfed fetch --timeout` persists without a limit | First ruled out, wrongly, and then [fixed](bug-command-timeout.md) |
 | `close(timeout=)` waits for a thread on a stalled disk | Read: it does, because that thread still uses the client's buffers and descriptors. |
 | A fetch's timeout names a pending update as its cause | Read: it can. Only the message is affected, and it is unchanged. |

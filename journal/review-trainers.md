@@ -22,7 +22,7 @@ Independent tests, by models, left these leads.
 | A `WeightedRandomSampler` gives a rare modality 0 examples | True by reading, if it draws fewer rows than the data set has. It is the documented lower bound, with a warning; a Hugging Face callback sees no batch to count. |
 | `DataLoader(in_order=False)` miscounts a batch sampler's examples | Reproduced and [fixed](bug-packed-tokens.md) |
 | With `in_order=False`, a short last batch is undercounted | Reproduced, 2 examples for 5, and [fixed](bug-packed-tokens.md) |
-| Lightning's `ModelPruning` raises `ModelMismatchError` and drops the steps | Reproduced and [fixed](bug-pruning-mask.md) |
+| Lightning's `ModelPruning` raises `ModelMismatchError` and drops the steps | Reproduced, and open. [A fix was undone](bug-pruning-mask.md). |
 | The accountant takes 11 s for 60 mechanisms | Not run. It costs time only. |
 
 Nothing was run on a GPU, or on Python 3.12 or later.

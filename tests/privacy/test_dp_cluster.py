@@ -14,7 +14,6 @@ import pytest
 import torch
 from opacus import GradSampleModule
 from safetensors.numpy import save_file
-from torch.nn.utils import prune
 from torch.testing import assert_close
 
 from blockfed import Client
@@ -613,31 +612,6 @@ def test_step_of_another_optimizer_is_neither_sent_nor_saved(
 
     assert not sent_requests
     assert not list(directory.glob("differential-privacy/*.safetensors"))
-
-
-def test_pruning_mask_from_before_the_trainer_raises(directory):
-    model = create_model()
-    prune.l1_unstructured(model[0].requires_grad_(False), "weight", amount=1)
-    trainer = create_trainer(model, directory)
-
-    with pytest.raises(PolicyError, match="pruning masks"):
-        next(join_federation(model, directory))
-
-    assert trainer.compute_spent_epsilon() == 0
-
-
-def test_pruning_mask_of_a_running_loop_is_not_sent(directory, sent_requests):
-    model = create_model()
-    trainer = create_trainer(model, directory)
-    with contextlib.closing(join_federation(model, directory)) as loop:
-        training_round = next(loop)
-        trainer.take_step()
-        prune.l1_unstructured(model[0], "weight", amount=1)
-
-        with pytest.raises(PolicyError, match="weight_mask"):
-            training_round.submit(trainer.example_counts)
-
-    assert not sent_requests
 
 
 def test_state_from_before_the_policy_is_not_used(cluster, plain_directory, sent_requests):

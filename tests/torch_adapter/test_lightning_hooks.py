@@ -11,6 +11,7 @@ import torch
 from safetensors.torch import load_file
 
 from blockfed import BlockfedError, Client
+from blockfed.torch import ModelMismatchError
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT
 from tests.torch_adapter.test_lightning import StepModule, lightning
 
@@ -410,6 +411,20 @@ def test_short_batch_out_of_order_counts_each_example_once(federation, collate_f
     (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
 
     assert update.trained_counts == {"rare": 5}
+
+
+@pytest.mark.xfail(raises=ModelMismatchError, strict=True, reason="pruning renames the parameter")
+def test_steps_under_model_pruning_are_submitted(federation, loader):
+    module, trainer = StepModule(), build_trainer(federation.enroll_site())
+    parameters = [(module.network, "common")]
+    pruning = lightning.pytorch.callbacks.ModelPruning(
+        "l1_unstructured", parameters, amount=1, use_lottery_ticket_hypothesis=False
+    )
+    trainer.callbacks.append(pruning)
+    trainer.fit(module, loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
 
 
 def test_rounding_of_an_average_declares_no_untrained_block(federation):

@@ -21,7 +21,6 @@ from blockfed.torch.naming import (
     find_ties,
     get_state_tensors,
 )
-from blockfed.torch.pruning import MASK_SUFFIX, list_pruned_names, restore_pruned_names
 from blockfed.torch.quantized import validate_quantized_tensors
 from blockfed.torch.weight_copies import copy_tensors
 
@@ -58,7 +57,6 @@ class ModelBinding:
 
     The model may omit, as a whole, any block that needs a modality outside `site_modalities`, and
     any that `model extend` has appended. `absent_blocks` are treated as omitted in any case.
-    A pruning mask that `schema` lacks is not bound, and its parameter keeps its earlier name.
     """
 
     def __init__(
@@ -75,16 +73,6 @@ class ModelBinding:
         }
         state = get_state_tensors(model)
         model_names = match_names(schema.tensors, state)
-        self.pruned_names = [
-            x
-            for x in list_pruned_names(model, state)
-            if x + MASK_SUFFIX not in model_names.values()
-        ]
-        if self.pruned_names:
-            state = restore_pruned_names(state, self.pruned_names)
-            for name in self.pruned_names:
-                del state[name + MASK_SUFFIX]
-            model_names = match_names(schema.tensors, state)
         alias_names = self._resolve_ties(state, model_names)
         self.tensors = {name: state[model_name] for name, model_name in model_names.items()}
         quantized = find_quantized_tensors(model)

@@ -8,7 +8,6 @@ from typing import Any
 
 import torch
 from lightning.pytorch import Callback, LightningModule, Trainer
-from lightning.pytorch.callbacks import ModelPruning
 from lightning.pytorch.utilities.data import extract_batch_size
 from lightning.pytorch.utilities.exceptions import MisconfigurationException
 from torch import Tensor
@@ -64,7 +63,6 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         for callback in trainer.callbacks:  # StochasticWeightAveraging and WeightAveraging
             if (average := getattr(callback, "_average_model", None)) is not None:
                 link_average(pl_module, average)
-            _link_rewind_copies(callback)
         self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
         # A spawned rank gets no `on_exception`. At its exit, this runs before the block ends.
@@ -170,14 +168,6 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if trainer.world_size > 1:
             totals = trainer.strategy.reduce(totals.to(trainer.strategy.root_device), None, "sum")
         return dict(zip(keys, totals.tolist(), strict=True))
-
-
-def _link_rewind_copies(callback: Callback) -> None:
-    """`ModelPruning` rewinds layers to copies from before the first load, which would undo it."""
-    if isinstance(callback, ModelPruning):
-        for layer in (callback._original_layers or {}).values():
-            index, _ = layer["names"][0]
-            link_average(callback._parameters_to_prune[index][0], layer["data"])
 
 
 def _find_iterator(trainer: Trainer) -> object:

@@ -20,7 +20,6 @@ from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.examples import Counts, ExampleCounter
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.optimizers import find_iterate
-from blockfed.torch.pruning import get_tensors_by_original_path
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import Snapshot, select_tensors
 from blockfed.torch.tensor_file import TensorFile
@@ -226,7 +225,7 @@ class IterateCopies:
 
     def __init__(self, model: nn.Module) -> None:
         self._model = model
-        self._files: dict[str, TensorFile] = {}  # by the parameter's path before any pruning
+        self._files: dict[str, TensorFile] = {}  # by the parameter's path
 
     def save_iterates(self, paths: Collection[str]) -> None:
         if iterates := self._find_iterates(paths):
@@ -234,17 +233,13 @@ class IterateCopies:
             file.write_tensors(iterates)
 
     def restore_iterates(self, paths: Collection[str]) -> None:
-        iterates = self._find_iterates(paths) if self._files else {}
-        for path in iterates.keys() & self._files.keys():
+        for path, iterate in self._find_iterates(self._files.keys() & paths).items():
             with allow_changes(self._model):
-                iterates[path].copy_(self._files[path][path])
+                iterate.copy_(self._files[path][path])
 
     def _find_iterates(self, paths: Collection[str]) -> dict[str, Tensor]:
-        ids = {
-            id(x) for path, x in (self._model.named_parameters() if paths else ()) if path in paths
-        }
         return {
             path: get_local_values(iterate)
-            for path, tensor in (get_tensors_by_original_path(self._model).items() if ids else ())
-            if id(tensor) in ids and (iterate := find_iterate(tensor)) is not None
+            for path, parameter in (self._model.named_parameters() if paths else ())
+            if path in paths and (iterate := find_iterate(parameter)) is not None
         }

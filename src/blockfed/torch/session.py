@@ -22,7 +22,7 @@ from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.frozen_statistics import validate_frozen_statistics
 from blockfed.site.missing_base import UnknownOutcomeError
 from blockfed.site.outbox import CorruptOutboxError
-from blockfed.site.policy import PolicyError, TooFewExamplesError, WithdrawnUpdateError, read_policy
+from blockfed.site.policy import TooFewExamplesError, WithdrawnUpdateError, read_policy
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelection, BlockSelector
@@ -101,13 +101,6 @@ class SiteSession:
         self.resumed_submissions = client.pending_submissions
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding, self._modalities = ModelBinding(model, schema, modalities), modalities
-        if self.privacy and self.binding.pruned_names:
-            raise PolicyError(
-                f"the pruning masks of {format_names(self.binding.pruned_names)} could depend on "
-                "patients and bypass the noise of differential privacy; call prune.remove before "
-                "creating the PrivateTrainer"
-            )
-        self._has_logged_pruning = False
         quantized_blocks = {schema.tensors[name].block for name in self.binding.quantized_tensors}
         module_blocks = {schema.tensors[name].block for name in self.binding.tensors}
         # An operator may permit these later, which must not end a running loop.
@@ -150,14 +143,6 @@ class SiteSession:
         absent_blocks = self._omitted_blocks | self._lost_blocks
         self.binding = ModelBinding(model, schema, self._modalities, absent_blocks)
         self._log_omitted_blocks("the site has a new modality, but the module lacks its blocks %s")
-        if self.binding.pruned_names and not self._has_logged_pruning:
-            self._has_logged_pruning = True
-            logger.warning(
-                "the pruning masks of %s are neither sent nor saved, so updates and private blocks "
-                "have the unmasked values, while evaluations measure the masked module; call "
-                "prune.remove to make the zeros permanent",
-                format_names(self.binding.pruned_names),
-            )
 
     def prepare_load(self, version: Version) -> None:
         """Save the private blocks, and leave out each block that `version` no longer has."""

@@ -12,7 +12,6 @@ from torch import Tensor, nn
 
 from blockfed.model.schema import format_names
 from blockfed.torch.arrays import compute_checksum
-from blockfed.torch.pruning import get_tensors_by_original_path
 from blockfed.torch.tensor_file import TensorFile
 
 logger = logging.getLogger(__name__)
@@ -61,7 +60,7 @@ class ValidationBackup:
         """Omit sharded, quantized, sparse and expanded tensors."""
         return {
             path: tensor
-            for path, tensor in get_tensors_by_original_path(self._model).items()
+            for path, tensor in (*self._model.named_parameters(), *self._model.named_buffers())
             if type(tensor) in (Tensor, nn.Parameter) and tensor.layout == torch.strided
             if not (tensor.is_quantized or tensor.is_meta) and all(tensor.stride())
         }

@@ -18,7 +18,6 @@ from torch.utils.weak import WeakTensorKeyDictionary
 from blockfed.torch.arrays import compute_checksum, get_local_values
 from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.optimizers import WeightCopy, find_optimizer_copies
-from blockfed.torch.pruning import get_tensors_by_original_path
 
 LoadHook = Callable[[str, Tensor], object]
 
@@ -148,8 +147,8 @@ def has_load_hook(model: nn.Module) -> bool:
 
 def _find_average_copies() -> Iterator[WeightCopy]:
     for module, averages in list(_averages.items()):
-        tensors = get_tensors_by_original_path(module)
-        for average in map(get_tensors_by_original_path, averages):
+        tensors = _get_named_tensors(module)
+        for average in map(_get_named_tensors, averages):
             for name in tensors.keys() & average.keys():
                 yield WeightCopy(tensors[name], get_local_values(average[name]))
 
