@@ -125,6 +125,22 @@ def test_steps_after_a_new_modality_are_carried(tmp_path):
     assert (model.common[2].item(), model.rare[2].item()) == (0.5, 0.5)
 
 
+def test_steps_before_a_new_modality_are_not_sent(tmp_path):
+    inputs = write_inputs(tmp_path, COMMON_CONFIG + RARE_BLOCK, names := ["common", "rare"])
+    with LocalCluster(*inputs, tmp_path / "cluster", 1, 1) as cluster:
+        model, site_directory = build_model(names), cluster.enroll_site("site", ["common"])
+        with join_site(model, site_directory, dict.fromkeys(names, 1)) as site:
+            train_steps(site, model, range(3))
+            site.wait_for_upload()
+            cluster.operator.update_site("site", modalities=names)
+            wait_for_merge(site, cluster.close_round(TIMEOUT))
+            train_steps(site, model, [3])
+        cluster.close_round(TIMEOUT)
+        with join_site(model := build_model(names), site_directory, dict.fromkeys(names, 1)):
+            assert model.common[:4].tolist() == [1, 1, 0.5, 1]
+            assert model.rare[:4].tolist() == [0, 0, 0, 1]
+
+
 def test_extension_does_not_age_held_progress(tmp_path):
     config = COMMON_CONFIG.replace("contributors = 1", "contributors = 2")
     with LocalCluster(*write_inputs(tmp_path, config, ["common"]), tmp_path / "c", 1, 1) as cluster:
