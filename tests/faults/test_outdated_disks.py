@@ -313,6 +313,29 @@ def test_disk_from_before_a_restore_suspends_the_service(tmp_path):
         assert fetch_trunk_value(sites[0]) == (7, 2)
 
 
+def test_replica_that_starts_again_at_version_0_suspends_the_service(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        (replica,), (worker,) = cluster.replicas, cluster.workers
+        worker.kill()
+        replica.kill()
+        shutil.rmtree(replica.data_directory / "etcd")  # as `blockfed init` has left it
+        shutil.copytree(replica.data_directory, replica.directory / "disk-copy")
+        replica.start()  # a repeated first set-up has lost no version
+        worker.start()
+        sites = [cluster.enroll_site(name) for name in "ab"]
+        assert commit_round(cluster, sites) == 1
+        path = next(worker.data_directory.rglob("attestation.json")).parent
+        wait_until(lambda: read_worker_attestation(path).claims.version.number == 1, 60)
+
+        restore_disk(replica)
+        replica.start()
+
+        wait_until(lambda: "proves that version 1" in read_health(cluster), 60)
+        assert cluster.operator.accept_loss(1, 120) == 3
+        assert commit_round(cluster, [cluster.enroll_site(name) for name in "cd"]) == 4
+        wait_until(lambda: read_worker_attestation(path).claims.version.number == 4, 60)
+
+
 def test_disk_from_an_earlier_restore_with_the_same_number_suspends_the_service(tmp_path):
     with create_cluster(tmp_path, replica_count=1) as cluster:
         sites = [cluster.enroll_site(name) for name in "ab"]

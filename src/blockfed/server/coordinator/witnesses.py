@@ -159,6 +159,8 @@ def _is_binding(claims: AttestationClaims, state_store: StateStore) -> bool:
     return not state.is_loss_accepted(claims.version.number) and (
         claims.cluster_id == _compute_cluster_id(state)
         or claims.restore_order > get_restore_order(state.first_valid_number, state_store.epoch)
+        # Each start from the directories of `blockfed init` has a new ID, without a restore.
+        or (not state.lost_versions and claims.version.number > 0)
     )
 
 
