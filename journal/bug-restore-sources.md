@@ -10,10 +10,9 @@
 
 ## The versions of earlier backups
 
-**Found by** an independent test of the operator's tools, by a model. With `--survivor`, `version pin` refused an earlier backup's version, although the runbook says to pin it.
+**Found by** an independent test of the operator's tools, by a model. With `--survivor`, `version pin` refused an earlier backup's version, although the runbook said to pin it.
 
-**Cause.** Those versions counted as recent only without a survivor.
+**Tried and undone.** The restore kept those versions beside a survivor too. An independent test found that each replica then got 14 versions instead of 5 after
+12 backups, which filled disks of the documented size, and that a corrupt `earlier-backups.json` stopped the restore.
 
-**Fix.** They always do, and so does the last backup's own version.
-
-**Test.** `test_restore_with_a_survivor_keeps_the_version_of_each_backup`.
+**Result.** The runbook was wrong, and now says which versions each kind of restore keeps. The others stay in the backup's directory.

@@ -286,20 +286,6 @@ def test_repeated_backup_keeps_the_tensors_of_earlier_backups(cluster, client, t
     assert export_trunk_value(cluster, cluster.operator.roll_back(4, 60), tmp_path) == 4
 
 
-def test_restore_with_a_survivor_keeps_the_version_of_each_backup(cluster, client, tmp_path):
-    for _ in range(2):  # versions 2 and 4
-        run_rounds(cluster, client, 2)
-        write_backup(cluster.operator, tmp_path / "backup", 60)
-    run_rounds(cluster, client, 4)
-
-    restore_cluster(cluster, tmp_path, 8, uses_survivor=True)
-
-    assert list_retained(cluster) == (0, 2, 4, 7, 8, 10)
-    run_command(cluster, "version", "pin", 2)
-    assert (cluster.close_round(), list_retained(cluster)) == (11, (0, 2, 10, 11))
-    assert export_trunk_value(cluster, 2, tmp_path) == 2
-
-
 def test_overlapping_backup_is_refused_and_deletes_nothing(cluster, client, tmp_path, monkeypatch):
     download_chunks = cluster.operator.download_chunks
 

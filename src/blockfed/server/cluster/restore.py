@@ -98,9 +98,9 @@ def restore_backup(
     values |= _merge_charges(values, survivor_directory, backup_number, highest_number)
     evaluations = _build_evaluations(source, restored, backup_number, snapshot, replay.state)
     state = replay.state.mark_lost_versions(highest_number)
-    backup_numbers = {backup_number, *read_earlier_backups(backup_directory).numbers}
-    numbers = state.recent_versions | backup_numbers
-    state = state.replace(versions_before_loss=tuple(sorted(numbers)))
+    if survivor_directory is None:
+        numbers = state.recent_versions | read_earlier_backups(backup_directory).numbers
+        state = state.replace(versions_before_loss=tuple(sorted(numbers)))
 
     with _create_draft(data_directory) as draft:
         copy = VersionCopy(source, draft)
