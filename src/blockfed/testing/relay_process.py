@@ -65,7 +65,7 @@ class Firewall:
             return False
         try:
             return psutil.Process(self.pids[node]).status() == psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
+        except (psutil.NoSuchProcess, FileNotFoundError):  # reaped during the read of /proc
             return True
 
     def wait_until_open(self, connection: Connection, is_reply: bool) -> None:
