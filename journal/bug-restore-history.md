@@ -16,6 +16,8 @@ An existing test expected `backup` to refuse a directory for a foreign record ab
 
 **Cause.** The replay skips the actions in the snapshot, but `model extend` is logged before its settings apply at the commit.
 
-**Fix.** A replayed version that extends the model repeats its ledger's last `model extend`, even if the snapshot has it.
+**Fix.** A replayed version that extends the model applies its ledger's last `model extend`, even if the snapshot has it. No other such action applies.
 
-**Test.** `test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped`.
+**A gap in the first fix,** found by an independent test of it, by a model. The replay still applied an interrupted attempt, so a block came back frozen.
+
+**Tests.** `test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped` and `test_survivor_omits_the_settings_of_an_uncommitted_extension`.

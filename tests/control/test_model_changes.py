@@ -16,6 +16,7 @@ from blockfed.protocol.errors import RequestError, UpdateRefusedError
 from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
 from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
+from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
@@ -166,6 +167,34 @@ def test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped(tm
         restore_cluster(cluster, snapshot_path.parent, number, survivor_directory)
 
         assert operator.get_status(60).blocks["encoder.ecg"].min_contributors == 1
+
+
+def test_survivor_omits_the_settings_of_an_uncommitted_extension(tmp_path, monkeypatch):
+    read_version = RestoreSource.read_version
+
+    def read_with_interrupted_attempt(source, number):
+        record = read_version(source, number)
+        if not record.manifest.new_extension:
+            return record
+        action = record.ledger.actions[-1]
+        values = {"frozen.encoder.ecg": True}
+        attempt = action.replace(arguments=action.arguments | {"values": values})
+        ledger = record.ledger.replace(actions=(attempt, *record.ledger.actions))
+        return record.replace(ledger=ledger)
+
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        operator = cluster.operator
+        write_backup(operator, tmp_path / "backup", 60)
+        operator.extend_model(*write_extension(tmp_path / "new"), 60)
+        number, expected = cluster.close_round(), operator.get_status(60).settings
+        verify_history(operator, 60)
+        cluster.replicas[0].kill()
+        survivor_directory = cluster.replicas[0].data_directory.rename(tmp_path / "survivor")
+        monkeypatch.setattr(RestoreSource, "read_version", read_with_interrupted_attempt)
+
+        restore_cluster(cluster, tmp_path / "backup", number, survivor_directory)
+
+        assert operator.get_status(60).settings == expected
 
 
 def test_open_client_and_file_commands_work_across_an_extension(tmp_path):

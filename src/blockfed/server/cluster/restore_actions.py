@@ -50,11 +50,12 @@ class ActionReplay:
             if (record := source.read_version(number)) is None:
                 logger.warning("any actions in the ledger of version %d are not repeated", number)
                 continue
-            extensions = [a for a in record.ledger.actions if a.command == EXTEND_COMMAND]
-            if record.manifest.new_extension and extensions:
-                # A snapshot can have this action without its settings, which apply at the commit.
-                self._seen_actions.discard(extensions[-1].encode())
-            self.repeat_actions(record.ledger.actions)
+            # Each attempt of `model extend` is logged, but its settings apply only at its commit.
+            attempts = [a for a in record.ledger.actions if a.command == EXTEND_COMMAND]
+            self.repeat_actions(a for a in record.ledger.actions if a.command != EXTEND_COMMAND)
+            if record.manifest.new_extension and attempts:
+                values: Any = attempts[-1].arguments["values"]
+                self.state = apply_change(self._layout, self.state, values)
             self.state = self.state.apply_commit(
                 record.id, record.manifest, record.manifest.created_at
             )
@@ -82,7 +83,7 @@ class ActionReplay:
             state = state.add_key_replacement(**arguments, now=0)  # the next renewal prunes
         elif command in ("version name", "version unname"):
             state = state.set_version_name(**arguments)
-        elif command in ("config set", EXTEND_COMMAND):
+        elif command == "config set":
             state = apply_change(self._layout, state, arguments["values"])
         elif command in ("version pin", "version unpin"):
             numbers = set(state.pinned_versions) - {arguments["number"]}
