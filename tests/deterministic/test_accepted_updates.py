@@ -6,6 +6,7 @@ import math
 import pytest
 
 from blockfed.protocol import control, membership, operators, persistence, sites
+from blockfed.protocol.errors import RequestError
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.schedule import MIN_EXTENSION_SECONDS
 from tests.deterministic.test_masked_rounds import LARGE_SITE, SITES, change_roster
@@ -53,6 +54,12 @@ async def close_round(simulation, number):
     return await wait_for_record(simulation, number)
 
 
+async def run_on_leader(simulation, coroutine):
+    task = simulation.cluster.find_leader().loop.create_task(coroutine)
+    await simulation.wait_until(task.done, "the leader's request ends")
+    return task.result()
+
+
 def index_weights(updates):
     return {update.update_id: update.weights for update in updates}
 
@@ -77,6 +84,77 @@ def test_later_change_does_not_apply_to_a_voided_update(change, is_masked, has_f
         assert index_weights((await close_round(simulation, number)).ledger.updates) == expected
 
     run_until_checked(scenario, is_masked=is_masked)
+
+
+async def void_round_in_mask_outage(simulation, outage_seconds, has_failover=False):
+    """Return after the outage, during which the round becomes due."""
+    for node in simulation.cluster.mask_nodes:
+        node.crash()
+    await void_round(simulation, has_failover)
+    await set_paused(simulation, False)
+    await asyncio.sleep(outage_seconds)
+    for node in simulation.cluster.mask_nodes:
+        node.start()
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("outage_seconds", [8, 20, 60])
+def test_mask_outage_does_not_consume_the_extension_of_a_void(outage_seconds, has_failover):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+        expected = index_weights(get_context(simulation).state_store.round.updates.values())
+        await change_roster(simulation, [LARGE_SITE])
+
+        await void_round_in_mask_outage(simulation, outage_seconds, has_failover)
+
+        assert index_weights((await wait_for_record(simulation, number)).ledger.updates) == expected
+
+    run_until_checked(scenario, is_masked=True)
+
+
+def test_round_with_an_offline_voided_site_ends_despite_repeated_mask_outages():
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        simulation.workload.sites[0].node.crash()
+        await void_round_in_mask_outage(simulation, 20)
+
+        for _ in range(10):
+            await asyncio.sleep(MIN_EXTENSION_SECONDS / 2)
+            for node in simulation.cluster.mask_nodes:
+                simulation.injector.crash_node(node, 3)
+            with pytest.raises(RequestError, match="unavailable"):
+                await run_on_leader(simulation, get_context(simulation).masks.fetch_limits())
+            await asyncio.sleep(4)
+            await run_on_leader(simulation, get_context(simulation).masks.fetch_limits())
+
+        assert simulation.auditor.state.latest.number >= number
+
+    run_until_checked(scenario, is_masked=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a round has one scale, and no server can mask again"
+)
+def test_voided_update_with_the_old_scale_counts_in_a_later_round():
+    outcomes = []
+
+    async def scenario(simulation):
+        number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
+        update = site.updates[-1]
+        site.node.crash()
+        await change_roster(simulation, [LARGE_SITE])
+        await void_round(simulation)
+        await close_round(simulation, number)
+
+        site.node.start()
+        await set_paused(simulation, False)
+
+        await simulation.wait_until(lambda: update.outcome, "the update has an outcome")
+        outcomes.append(update.outcome)
+
+    run_until_checked(scenario, is_masked=True)
+    assert outcomes[0].refusal_reason is None
 
 
 def test_voided_update_keeps_its_acceptance_in_a_later_round():

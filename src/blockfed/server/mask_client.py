@@ -52,10 +52,16 @@ class _RequestBatcher(Generic[Result]):
 
 
 class MaskClient:
-    def __init__(self, network: Network, nodes: Sequence[Address]) -> None:
+    def __init__(
+        self,
+        network: Network,
+        nodes: Sequence[Address],
+        on_recovery: Callable[[], None] = lambda: None,
+    ) -> None:
         self.network = network
         self.nodes = nodes
         self.is_unavailable = False  # no node answered the last request
+        self._on_recovery = on_recovery  # called when `is_unavailable` becomes False
         self._failed_at = dict.fromkeys(nodes, -math.inf)
         self._limit_requests = _RequestBatcher(self._request_limits)
         self._check_requests = _RequestBatcher(self._request_check)
@@ -83,7 +89,9 @@ class MaskClient:
                 errors.append(error)
                 self._failed_at[node] = get_monotonic_time()
             else:
-                self.is_unavailable = False
+                if self.is_unavailable:
+                    self.is_unavailable = False
+                    self._on_recovery()
                 return result
         refusals = [error for error in errors if error.is_permanent]
         if len(refusals) > len(nodes) / 2:

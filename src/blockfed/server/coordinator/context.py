@@ -78,7 +78,9 @@ class LeaderContext:
         self.replicas = replicas
         self.network = network
         self.masks = (
-            MaskClient(network, federation.mask_nodes) if federation.secure_aggregation else None
+            MaskClient(network, federation.mask_nodes, self._handle_mask_recovery)
+            if federation.secure_aggregation
+            else None
         )
         self.masking_hints = MaskingHints(state_store)
         self.leadership = leadership
@@ -312,6 +314,14 @@ class LeaderContext:
             return False
         is_checked = self.get_holder_ids() == table.checked_holder_ids
         return not is_checked or bool(table.list_unchecked_updates())
+
+    def _handle_mask_recovery(self) -> None:
+        """Await the voided sites again: before the seal, each resend needs the mask service."""
+        state_store, open_round = self.state_store, self.state_store.round
+        voided_sites = state_store.sites.keys() & state_store.state.voided_sites
+        if not open_round.is_sealed and (sites := voided_sites - open_round.updates.keys()):
+            self.schedule.restart_extension("mask_outage")
+            self.schedule.extend_for_sites(sites, get_monotonic_time())
 
     def _record_lost_worker(self, worker: WorkerInfo) -> None:
         node = worker.address.node

@@ -217,6 +217,8 @@ class Driver:
             # No site can submit without the service, and each version would age their updates.
             context.set_activity("the mask service, without which no site can submit")
             await context.masks.fetch_limits()
+            if not is_still_valid():  # the end of an outage restarts the extension
+                return
         candidate = await self._finalize_round(assignment, sealed)
         await commit_candidate(context, candidate, is_still_valid)
 

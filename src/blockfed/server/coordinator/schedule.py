@@ -1,11 +1,13 @@
 """Decides when the open round closes. Pure, with monotonic time as an input."""
 
+from collections import Counter
 from collections.abc import Container, Iterable
+from typing import Literal
 
 MIN_ROUND_FRACTION = 0.5  # of the duration: a round skips a scheduled deadline that is nearer
 MIN_EXTENSION_SECONDS = 10
 MAX_EXTENSION_SECONDS = 120
-MAX_EXTENSION_RESTARTS = 3
+MAX_EXTENSION_RESTARTS = 3  # for each cause
 
 
 class Schedule:
@@ -22,7 +24,7 @@ class Schedule:
         self._awaited_until: dict[str, float] = {}  # by site
         self.due_at: float | None = None
         self._cutoff: float | None = None
-        self._restart_count = 0
+        self._restart_counts: Counter[str] = Counter()  # by cause
 
     @property
     def has_cutoff(self) -> bool:
@@ -41,10 +43,10 @@ class Schedule:
         """Stop waiting for every site that is not in `sites`."""
         self._awaited_until = {s: until for s, until in self._awaited_until.items() if s in sites}
 
-    def restart_extension(self) -> None:
-        """Grant a whole extension again, because a void has undone the resends so far."""
-        self._restart_count += 1
-        if self._restart_count <= MAX_EXTENSION_RESTARTS:
+    def restart_extension(self, cause: Literal["void", "mask_outage"] = "void") -> None:
+        """Grant a whole extension again, because `cause` has undone or blocked the resends."""
+        self._restart_counts[cause] += 1
+        if self._restart_counts[cause] <= MAX_EXTENSION_RESTARTS:
             self.due_at = self._cutoff = None
 
     def get_cutoff(
