@@ -13,7 +13,7 @@ A resend matches if it has the same checksum, step count, signed weights and nor
 norms keep the verdict, which depends on nothing else.
 
 A new leader also lost the samples of a voided round, so the order of the resends decided the open verdicts: of a first round with the norms 90, 90, 90, 0.5 and 0.5,
-the reverse order refused a 90. It now takes those samples from the acceptances. The samples of refused updates are still lost, as is an open verdict's reference at an extension.
+the reverse order refused a 90. It now takes those samples from the acceptances.
 
 | Not built | Why not |
 |---|---|
@@ -22,6 +22,13 @@ the reverse order refused a 90. It now takes those samples from the acceptances.
 | Judge only what was unsettled at the void | Sites that join the block afterwards start a review, which the void would then disable. |
 
 **What failed.** The first record listed the quantities by block name. With 4,096 blocks it had 2.0 MB, above etcd's limit, so it has one digit for each block.
+
+**Still open.** Two gaps can refuse an accepted update whose verdict is open. Each has an expected failure on real processes, and no fix was attempted.
+
+| Gap | Measured | By reading |
+|---|---|---|
+| A void deletes the refused updates' norms from etcd, so a new leader lacks them. | A first round has 90, 0.5, two refused 1,000,000 and 0.5. After a void and a failover, the resent 90 is refused. Without the failover, it is accepted. | Without the ordinary norms of updates that were refused for their counts, faults can be the majority, and are admitted. |
+| The round after `model extend` starts from the parent's samples. | With 90, 90, 90, 0.5 and 0.5, resends in the reverse order refuse a 90. | The verdicts stay open, so a fault is still reviewed as the other resends arrive. |
 
 **Cost.** At 10,000 sites with 30 blocks each, a void took 2.1-2.3 s of the leader's CPU time instead of 0.6 s, in three alternating runs with a mock store. The longest
 pause of its event loop stayed below 0.3 s.

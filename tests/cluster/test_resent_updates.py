@@ -6,10 +6,10 @@ import pytest
 from blockfed import Client, UpdateRefusedError
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import UpdateState
-from tests.cluster.federation import TIMEOUT, Federation, RawSite
+from tests.cluster.federation import CONFIG, TIMEOUT, Federation, RawSite, build_model
 from tests.cluster.test_exited_sites import restart_nodes
 from tests.cluster.test_secure_aggregation import SECTION
-from tests.support import wait_until
+from tests.support import wait_until, write_init_inputs
 
 UNIT = 1e-3
 
@@ -122,6 +122,46 @@ def test_order_of_resends_to_a_new_leader_changes_no_verdict_of_the_first_round(
             resend_update(federation, directory)
 
         assert_next_step(federation, np.mean(deltas))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UpdateRefusedError, reason="a void deletes the refused updates' samples"
+)
+def test_new_leader_keeps_the_samples_of_refused_updates_after_a_void(tmp_path):
+    with start_federation(tmp_path) as federation:
+        directories = [federation.enroll_site(["xray"]) for _ in range(5)]
+        submit_and_exit(directories[0], 90)
+        submit_and_exit(directories[1], 0.5)
+        for directory in directories[2:4]:  # their samples keep the median at 90
+            with pytest.raises(UpdateRefusedError, match="norm_outlier"):
+                submit_and_exit(directory, 10**6)
+        submit_and_exit(directories[4], 0.5)
+        assert count_accepted_updates(federation.cluster) == 3
+        void_round(federation.cluster)
+        restart_nodes(federation.cluster.replicas)
+
+        resend_update(federation, directories[0])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=UpdateRefusedError, reason="the next round starts without these samples"
+)
+def test_order_of_resends_after_a_model_extension_changes_no_verdict(tmp_path):
+    config = CONFIG.format(duration_seconds=3600, max_staleness=2, recent_versions=3, fusion="")
+    config += '[[blocks]]\nname = "head"\ntensors = ["head"]\n'
+    (input_directory := tmp_path / "extension").mkdir()
+    tensors = build_model() | {"head": np.ones(8, np.float32)}
+    paths = write_init_inputs(input_directory, config, tensors)
+    with start_federation(tmp_path) as federation:
+        deltas = [90, 90, 90, 0.5, 0.5]
+        directories = [federation.enroll_site(["xray"]) for _ in deltas]
+        for directory, delta in zip(directories, deltas, strict=True):
+            submit_and_exit(directory, delta)
+        assert count_accepted_updates(federation.cluster) == len(deltas)
+        federation.cluster.operator.extend_model(*paths, TIMEOUT)
+
+        for directory in reversed(directories):
+            resend_update(federation, directory)
 
 
 def test_early_outlier_is_refused_after_a_void_and_a_failover(tmp_path):
