@@ -21,4 +21,7 @@ The wrong guess was that the binding and three lookups by path were all that dep
 **Rejected by reasoning.** An error at the first masked step would stop programs that call `prune.remove` in time. Sending the masked values would subtract whole weights from
 the version in every round, and the merge would need a second set of values.
 
+**No error at the start.** `FederationCallback` could refuse Lightning's own `ModelPruning` before any training. But two jobs with that very class and constant arguments are exact today: one whose module calls
+`prune.remove` in `on_train_epoch_end`, and one of a single epoch that lists it first (`test_model_pruning_works_if_no_snapshot_sees_a_mask`). Nothing shows before training whether a hook will remove the mask, so it was left out.
+
 **Test.** `test_steps_under_model_pruning_are_submitted` is an expected failure. It turns the rewind off, which would discard the steps that it expects.

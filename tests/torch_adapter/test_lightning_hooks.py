@@ -9,6 +9,7 @@ import sys
 import pytest
 import torch
 from safetensors.torch import load_file
+from torch.nn.utils import prune
 
 from blockfed import BlockfedError, Client
 from blockfed.torch import ModelMismatchError
@@ -425,6 +426,30 @@ def test_steps_under_model_pruning_are_submitted(federation, loader):
     federation.commit_updates()
 
     assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
+
+
+class PermanentPruningModule(StepModule):
+    def on_train_epoch_end(self):
+        prune.remove(self.network, "common")
+
+
+@pytest.mark.parametrize(
+    ("module_class", "epoch_count"), [(StepModule, 1), (PermanentPruningModule, 2)]
+)
+def test_model_pruning_works_if_no_snapshot_sees_a_mask(
+    federation, loader, module_class, epoch_count
+):
+    module, trainer = module_class(), build_trainer(federation.enroll_site())
+    parameters = [(module.network, "common")]
+    pruning = lightning.pytorch.callbacks.ModelPruning(
+        "l1_unstructured", parameters, amount=1, use_lottery_ticket_hypothesis=False
+    )
+    trainer.callbacks.insert(0, pruning)
+    trainer.fit_loop.max_epochs = epoch_count
+    trainer.fit(module, loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [epoch_count] * 3 + [0]
 
 
 def test_rounding_of_an_average_declares_no_untrained_block(federation):
