@@ -24,6 +24,31 @@ def run_rank(rank, launcher_pid):
 
 torch.multiprocessing.start_processes(run_rank, (os.getpid(),), start_method="fork")
 """
+INTERRUPTED_JOB = """
+import signal, sys, time
+from blockfed.torch import join_continuously
+from blockfed.torch.session import SiteSession
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_steps
+
+def interrupt_update(*arguments, prepare_update=SiteSession.prepare_update):
+    signal.raise_signal(signal.SIGINT)  # as a rank gets it when its launcher dies
+    return prepare_update(*arguments)
+
+def train_and_exit(site):
+    train_steps(site, model, [0, 1])
+    if {is_terminated}:
+        signal.raise_signal(signal.SIGTERM)
+        time.sleep(TIMEOUT)
+    sys.exit(0)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job ignores it
+SiteSession.prepare_update = interrupt_update
+block = join_continuously(model := StepModel(), sys.argv[1], COUNTS)
+if {uses_exit_hook}:
+    train_and_exit(block.__enter__())
+with block as site:
+    train_and_exit(site)
+"""
 HUGGING_FACE_JOB = """
 import sys, torch, transformers
 from blockfed.torch.hugging_face import FederationCallback
@@ -79,6 +104,20 @@ def test_sigterm_to_the_launcher_submits_the_steps(federation, tmp_path):
     federation.cluster.close_round(TIMEOUT)
 
     assert federation.fetch_values("common", 3) == [1, 1, 0]
+
+
+@pytest.mark.parametrize(
+    ("is_terminated", "uses_exit_hook"), [(True, True), (True, False), (False, False)]
+)
+def test_sigint_interrupts_the_exit_only_without_sigterm(
+    federation, tmp_path, is_terminated, uses_exit_hook
+):
+    source = INTERRUPTED_JOB.format(is_terminated=is_terminated, uses_exit_hook=uses_exit_hook)
+    job = run_job(source, federation.enroll_site(), tmp_path)
+    federation.cluster.close_round(TIMEOUT)
+
+    assert "KeyboardInterrupt" in job.stderr
+    assert federation.fetch_values("common", 3) == ([1, 1, 0] if is_terminated else [0, 0, 0])
 
 
 @pytest.mark.xfail(raises=AssertionError, strict=True, reason="no hook reports the exit status")

@@ -244,6 +244,7 @@ class ContinuousSite:
         self._is_running = False
         self._ranks.wait_on_owner(self._save_and_close)
 
+    @termination.defer_interrupt_if_requested()
     @termination.defer_exit()
     @use_training_mode
     def _end_early(self, error: BaseException) -> None:

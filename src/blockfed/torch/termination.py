@@ -99,17 +99,24 @@ class Termination:
                 self.call_deferred_handler()
         self._raise_if_overdue()
 
+    @contextlib.contextmanager
+    def defer_interrupt_if_requested(self) -> Iterator[None]:
+        """Delay `KeyboardInterrupt` after SIGTERM: a launcher's death sends its ranks SIGINT."""
+        with defer_interrupt() if self.is_requested else contextlib.nullcontext():
+            yield
+
     def call_deferred_handler(self) -> None:
         if _is_main_thread() and (call := self._deferred_call):
             self._deferred_call = None
             call()
 
     def end_loops(self) -> None:
-        for end_loop in self._exit_callbacks[::-1]:
-            try:
-                end_loop()
-            except Exception:
-                logger.exception("a training loop failed to end at the interpreter's exit")
+        with self.defer_interrupt_if_requested():
+            for end_loop in self._exit_callbacks[::-1]:
+                try:
+                    end_loop()
+                except Exception:
+                    logger.exception("a training loop failed to end at the interpreter's exit")
 
     def reset_state(self) -> None:
         """Restore each signal handler, unless the program has replaced it since."""
