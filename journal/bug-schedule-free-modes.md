@@ -34,5 +34,6 @@ By reading, that step moves toward the module's initial values, and there is no 
 Treating each step of `AdamWScheduleFree` as a gradient step passed `test_first_step_toward_a_resumed_checkpoint_is_not_stale`, and was left out. A stale optimizer state that is
 loaded after joining makes the same first step: it then undid 25 to 50% of a version without an error, where it raises today. With five steps before the snapshot, the check misses
 that state either way, as a gradual pull from inside a custom step: 62 to 83% were undone if the state had 1 or 3 steps, and 2% if it had 200.
+That is open too. In `test_stale_optimizer_state_does_not_undo_a_version`, 40 of a peer's 100 steps remain; all do if the state is loaded before joining.
 
 **Tests.** `tests/torch_adapter/test_schedule_free.py`.

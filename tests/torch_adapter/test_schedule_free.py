@@ -1,6 +1,7 @@
 """A schedule-free optimizer's `train` and `eval` move the weights, but lose no training."""
 
 import contextlib
+import copy
 import sys
 
 import pytest
@@ -217,6 +218,38 @@ def test_first_step_toward_a_resumed_checkpoint_is_not_stale(tmp_path, extra_ste
             site.finish_step()
 
         assert federation.commit_steps()["weight"].mean() == pytest.approx(0.55, abs=0.05)
+
+
+MISSED_PULL = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it counts as training")
+
+
+@pytest.mark.parametrize("is_loaded_after_joining", [False, pytest.param(True, marks=MISSED_PULL)])
+def test_stale_optimizer_state_does_not_undo_a_version(tmp_path, is_loaded_after_joining):
+    model, optimizer = create_trainer(3)
+    optimizer.train()
+    checkpoint = copy.deepcopy(optimizer.state_dict())
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        peer_model = copy.deepcopy(model)
+        peer_directory = federation.cluster.enroll_site("other", ["report"])
+        with enter_round(peer_model, peer_directory) as training_round:
+            take_steps(peer_model.weight, 100)
+            training_round.submit(COUNTS)
+        federation.commit_steps()
+        if not is_loaded_after_joining:
+            optimizer.load_state_dict(checkpoint)
+        with (
+            contextlib.suppress(StaleWeightsError),
+            join_continuously(model, federation.site_directory, COUNTS, timeout=TIMEOUT) as site,
+        ):
+            if is_loaded_after_joining:
+                optimizer.load_state_dict(checkpoint)
+            for _ in range(5):
+                take_steps(model.weight, 1, optimizer)
+                site.finish_step()
+
+        mean_steps = federation.commit_steps()["weight"].mean()
+
+    assert mean_steps > (99 if is_loaded_after_joining else 101)  # only the late load may raise
 
 
 def test_optimizer_state_may_hold_a_counter(tmp_path):
