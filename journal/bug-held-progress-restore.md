@@ -64,4 +64,6 @@ first rank. A collective in every step would block ranks with uneven inputs, and
 
 **False warnings.** An independent test, by a model, found that a reset of some rows after each step logged lost progress at each step, if those rows covered the sample.
 The whole tensor is now compared first. On several ranks, where no restore follows, the warning remained once in each round, until the step's start got that comparison too. The sampler also raised for lazy parameters, which it now skips.
+Under FSDP2, that comparison at first read the stale host copy, as another test by a model found: a reload lost its held progress without the warning, and after SIGTERM the next job
+subtracted half of that progress. It now reads the first shard. A tensor that was edited before its restore has only a digest of the whole, so there the sample decides.
 Tests: `test_reset_of_some_rows_after_each_step_logs_no_lost_progress`, and `tests/torch_adapter/test_rank_resets.py`.

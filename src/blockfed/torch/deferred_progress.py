@@ -20,7 +20,7 @@ from torch.optim.optimizer import Optimizer
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.changes import ChangeKind, classify_change
 from blockfed.site.rounding import is_accumulated_rounding
-from blockfed.torch.arrays import convert_to_array, convert_to_tensor
+from blockfed.torch.arrays import convert_to_array, convert_to_tensor, get_local_values
 from blockfed.torch.binding import Arrays
 from blockfed.torch.distance_estimate import DistanceCorrection
 from blockfed.torch.examples import ExampleCounter
@@ -225,7 +225,7 @@ class DeferredProgress:
     def record_step_start(self, optimizer: Optimizer) -> None:
         """On several ranks, no restore follows a reset, so none compares the whole tensors."""
         if self.is_ignoring_steps and self._list_reset_names() and not is_capturing_graph():
-            self._confirm_resets(self._find_live_tensors())
+            self._confirm_resets(self._find_live_tensors(), self._may_be_reset)
 
     def record_step(self, optimizer: Optimizer) -> None:
         if self._list_reset_names():
@@ -287,11 +287,13 @@ class DeferredProgress:
         paths = self._reloads.reset_paths if self._reloads else ()
         return [name for name in self._values if self._loaded_paths[name] in paths] if paths else []
 
-    def _confirm_resets(self, live: Mapping[str, Tensor]) -> list[str]:
+    def _confirm_resets(
+        self, live: Mapping[str, Tensor], is_reset: Callable[[str, Tensor], bool]
+    ) -> list[str]:
         """Compare whole tensors, because a reset of some rows may cover a whole sample."""
         assert self._reloads is not None
         sampled_names = self._list_reset_names()
-        names = [name for name in sampled_names if self._is_reset(name, live[name])]
+        names = [name for name in sampled_names if is_reset(name, live[name])]
         self._reloads.reset_paths -= {
             self._loaded_paths[x] for x in sampled_names if x not in names
         }
@@ -304,7 +306,7 @@ class DeferredProgress:
         """
         if not self._reloads:
             return
-        names = self._confirm_resets(live)
+        names = self._confirm_resets(live, self._is_reset)
         if self._reloads.has_other_edits:
             return
         if any((live[name] != live[name].flatten()[0]).any() for name in names):
@@ -356,6 +358,14 @@ class DeferredProgress:
         if torch.equal(live, self._base[name].to(live)):
             return True
         return name in self._edit_digests and self._edit_digests[name] == _compute_digest(live)
+
+    def _may_be_reset(self, name: str, live: Tensor) -> bool:
+        """Under FSDP2, `live` is stale until a gather, so compare the first shard instead."""
+        if (trained := get_trained_tensor(live)) is live:
+            return self._is_reset(name, live)
+        shard = get_local_values(trained).flatten()
+        base = self._base[name].flatten()[: len(shard)]
+        return name in self._edit_digests or torch.equal(shard, base.to(shard))
 
     def _has_changed_base(self, block: str, reset_names: Collection[str]) -> bool:
         """Return whether another parameter may have received the progress of `reset_names`.
