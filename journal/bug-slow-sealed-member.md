@@ -10,4 +10,13 @@ round became due, or after one of its first three voids, so that one site cannot
 
 **Cost.** If the member never returns, as with a persisted update whose copies are all lost, the commit and every new update wait for that duration.
 
-**Test.** `tests/deterministic/test_masked_rounds.py`: `test_sealed_round_waits_for_a_slow_member_for_one_duration`.
+**What failed.** An independent test of the first fix, by a model, found four faults.
+
+| Fault | State |
+|---|---|
+| The wait kept the duration from the round's start, so with rounds of one day no setting could end it, and `status` named no site. | Fixed: a lower duration applies at once, and `status` names the members. `round close` does not end the wait, because it may be what sealed the round. |
+| The round waited for a member whose blocks a revocation already held. | Fixed |
+| Each new leader starts the wait again: 134 s instead of 44 s with three failovers. | Open. A bound needs the void's time in etcd. The fix stays, because without it persisted updates are lost. |
+| A member in `close()` resends and persists over one link, so an upload of over half a round still misses the wait. | Open, as before the fix, and without a test of its own. |
+
+**Test.** `tests/deterministic/test_masked_rounds.py`: `test_sealed_round_waits_for_a_slow_member_for_one_duration` and the three tests after it.

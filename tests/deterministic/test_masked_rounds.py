@@ -228,41 +228,98 @@ def test_lost_update_of_an_offline_member_holds_its_blocks_unless_it_is_persiste
     run_with_history(scenario)
 
 
+async def void_sealed_round(simulation, is_persisted=True, delay_seconds=math.inf, site_index=3):
+    """Return the number and the void time of a round in which one site resends late."""
+    MaskAuditor(simulation)
+    await simulation.wait_for_progress()
+    change = control.SettingsChange(values={"rounds.duration_seconds": 60})  # extended by 12 s
+    await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+    number = await pause_complete_round(simulation)
+    node, scheduler = simulation.workload.sites[site_index].node, simulation.scheduler
+    if is_persisted:
+        task = node.loop.create_task(node.service.persist_updates())
+        await simulation.wait_until(task.done, "the update is persisted")
+        node.crash()
+
+    def drop_request(step, _is_reply, caller, *_):
+        if step == workers.FINALIZE.path and not crash_times:
+            crash_times.append(scheduler.now)
+            crash_workers(simulation)
+        is_resend = step == sites.STAGE_CHUNKS.path and caller is node
+        is_delayed = crash_times and scheduler.now < crash_times[0] + delay_seconds
+        is_dropped = is_delayed and (is_resend or step == persistence.LIST_PERSISTED.path)
+        return math.inf if is_dropped else None
+
+    crash_times = []
+    simulation.cluster.fabric.step_observers.append(drop_request)
+    await set_paused(simulation, False)
+    await simulation.wait_until(lambda: crash_times, "the round is sealed")
+    return number, crash_times[0]
+
+
 @pytest.mark.parametrize("delay_seconds", [40, math.inf])
 @pytest.mark.parametrize("is_persisted", [False, True])
 def test_sealed_round_waits_for_a_slow_member_for_one_duration(is_persisted, delay_seconds):
     async def scenario(simulation):
-        MaskAuditor(simulation)
-        await simulation.wait_for_progress()
-        change = control.SettingsChange(values={"rounds.duration_seconds": 60})  # extended by 12 s
-        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
-        number = await pause_complete_round(simulation)
-        node, scheduler = simulation.workload.sites[3].node, simulation.scheduler
-        if is_persisted:
-            task = node.loop.create_task(node.service.persist_updates())
-            await simulation.wait_until(task.done, "the update is persisted")
-            node.crash()
-
-        def drop_request(step, _is_reply, caller, *_):
-            if step == workers.FINALIZE.path and not crash_times:
-                crash_times.append(scheduler.now)
-                crash_workers(simulation)
-            is_resend = step == sites.STAGE_CHUNKS.path and caller is node
-            is_delayed = crash_times and scheduler.now < crash_times[0] + delay_seconds
-            is_dropped = is_delayed and (is_resend or step == persistence.LIST_PERSISTED.path)
-            return math.inf if is_dropped else None
-
-        crash_times = []
-        simulation.cluster.fabric.step_observers.append(drop_request)
-        await set_paused(simulation, False)
-        await simulation.wait_until(lambda: crash_times, "the round is sealed")
+        number, voided_at = await void_sealed_round(simulation, is_persisted, delay_seconds)
 
         record = await wait_for_record(simulation, number)
         held_blocks = LAST_SITE_BLOCKS if math.isinf(delay_seconds) else ()
         assert get_hold_reasons(record) == dict.fromkeys(held_blocks, "sealed_update_lost")
-        assert scheduler.now - crash_times[0] < 80
+        assert simulation.scheduler.now - voided_at < 80
 
     run_without_history(scenario)
+
+
+@pytest.mark.parametrize(("duration_seconds", "max_seconds"), [(20, 40), (600, 80)])
+def test_only_a_lower_duration_changes_the_wait_for_a_member(duration_seconds, max_seconds):
+    async def scenario(simulation):
+        number, voided_at = await void_sealed_round(simulation)
+        await asyncio.sleep(15)
+        operator = connect_operator(simulation)
+        assert "'site-3'" in (await operator.call(operators.GET_STATUS, Empty())).waiting_for
+
+        change = control.SettingsChange(values={"rounds.duration_seconds": duration_seconds})
+        await operator.call(control.CHANGE_SETTINGS, change)
+
+        await wait_for_record(simulation, number)
+        assert simulation.scheduler.now - voided_at < max_seconds
+
+    run_without_history(scenario)
+
+
+@pytest.mark.parametrize("holds_all_blocks", [False, True])
+def test_member_is_not_awaited_if_a_revocation_holds_all_of_its_blocks(holds_all_blocks):
+    async def scenario(simulation):
+        number, voided_at = await void_sealed_round(simulation, delay_seconds=40, site_index=2)
+        site = simulation.workload.sites[0 if holds_all_blocks else 3]  # site-3 has no images
+        site.node.crash()
+
+        request = membership.SiteName(name=site.name)
+        await connect_operator(simulation).call(membership.REVOKE_SITE, request)
+
+        record = await wait_for_record(simulation, number)
+        assert set(get_hold_reasons(record).values()) == {"sealed_site_revoked"}
+        assert (simulation.scheduler.now - voided_at < 40) == holds_all_blocks
+
+    run_without_history(scenario)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait's start is not in etcd")
+def test_failover_does_not_restart_the_wait_for_a_member():
+    wait_seconds = []
+
+    async def scenario(simulation):
+        number, voided_at = await void_sealed_round(simulation)
+        await asyncio.sleep(40)
+
+        simulation.injector.crash_node(simulation.cluster.find_leader(), 1)
+
+        await wait_for_record(simulation, number)
+        wait_seconds.append(simulation.scheduler.now - voided_at)
+
+    run_without_history(scenario)
+    assert wait_seconds[0] < 80
 
 
 @pytest.mark.parametrize("step", [masks.SEAL_ROUND.path, masks.READ_MASK_SUMS.path])

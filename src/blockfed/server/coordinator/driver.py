@@ -5,6 +5,7 @@ import logging
 from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.model.schema import format_names
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import ExtendRequest
@@ -133,7 +134,11 @@ class Driver:
             voter.start_vote(heads, await self._finalize_round(assignment, sealed))
             return
         elif not context.uploads.is_batch_due(context.federation.cluster, now):
-            context.set_activity("the deadline, or sites that must resend their updates")
+            context.set_activity(
+                f"the sealed updates of {format_names(members)}, which must be resent or replayed"
+                if (members := self._list_missing_members())
+                else "the deadline, or sites that must resend their updates"
+            )
             timeout = min(TICK_SECONDS, context.federation.cluster.batch_delay_seconds)
             await context.driver_signal.wait(timeout)
             return
@@ -244,6 +249,8 @@ class Driver:
         )
         if members := state_store.round.sealed_updates:  # no other site can be accepted
             self._context.schedule.restrict_extension(members.keys() & state_store.sites.keys())
+            duration_seconds = state_store.state.settings.rounds.duration_seconds
+            self._context.schedule.limit_duration(duration_seconds)
             is_paused, is_complete = False, True  # every other update waits for the commit
         return self._context.schedule.get_cutoff(
             now,
@@ -253,14 +260,25 @@ class Driver:
             has_returning_member=self._has_returning_member(now),
         )
 
+    def _list_missing_members(self) -> list[str]:
+        """Return the sealed sites with a voided update in a block that no revocation holds."""
+        open_round, sites = self._context.state_store.round, self._context.state_store.sites
+        if not open_round.has_lost_updates:
+            return []
+        members = open_round.sealed_updates
+        revoked_sites = members.keys() - sites.keys()
+        held_blocks = {block for site in revoked_sites for block in members[site].example_counts}
+        return [
+            site
+            for site, update in members.items()
+            if site not in open_round.updates and not held_blocks.issuperset(update.example_counts)
+        ]
+
     def _has_returning_member(self, now: float) -> bool:
         """Return whether a voided update of a sealed round is being resent, or is persisted."""
         context, open_round = self._context, self._context.state_store.round
-        if not open_round.has_lost_updates:
-            return False
         timeout = context.federation.cluster.upload_stall_seconds
-        lost_sites = open_round.sealed_updates.keys() - open_round.updates.keys()
-        for site in lost_sites & context.state_store.sites.keys():
+        for site in self._list_missing_members():
             declarations = [u.declaration for u in context.persisted.list_site_updates(site)]
             if (upload := context.uploads.by_site.get(site)) and now - upload.active_at < timeout:
                 declarations.append(upload.declaration)

@@ -39,6 +39,10 @@ class Schedule:
             self._awaited_until[site] = max(until, self._awaited_until.get(site, until))
             self._cutoff = None
 
+    def limit_duration(self, duration_seconds: float) -> None:
+        """Apply a lower `duration_seconds` to the wait for a sealed round's members."""
+        self._duration_seconds = min(self._duration_seconds, duration_seconds)
+
     def restrict_extension(self, sites: Container[str]) -> None:
         """Stop waiting for every site that is not in `sites`."""
         self._awaited_until = {s: until for s, until in self._awaited_until.items() if s in sites}
