@@ -18,4 +18,8 @@ saved the base as that snapshot, so the difference included the held progress. S
 **Open.** `join_continuously` also saves the base as the snapshot if its last update never entered the outbox. That update's snapshot has overwritten the only copy of the
 held values by then. A fix needs a further copy of the held blocks in every round, or drops new steps with the held ones. Neither was built.
 
+**Open, and caused by this fix.** An independent test, by a model, reset only some elements of a held tensor before SIGTERM. Resets are detected for whole tensors, so the next job carries
+minus half of those elements' held progress. Taking the base as the snapshot wherever an element equals the base fixed that case, but lost a step that returned an element to the base.
+Such steps should be common in 16 bits, so that was not kept. The fix stays, because the earlier bug needed no edit.
+
 **Tests.** `tests/torch_adapter/test_progress_expiry.py`.

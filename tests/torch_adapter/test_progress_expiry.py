@@ -44,6 +44,18 @@ def train_after_reset(model, training_round, index):
     train_step(model, index)
 
 
+def train_and_reset_held_element(model, training_round, index):
+    train_step(model, index)
+    model.rare.data[0] = 0
+
+
+def train_against_held_element(model, training_round, index):
+    train_step(model, index)
+    model.zero_grad()
+    model(0).neg().backward()
+    torch.optim.SGD(model.parameters(), lr=1).step()
+
+
 def train_by_hand(model, training_round, index):
     model.rare.data[index] += 1
 
@@ -98,6 +110,28 @@ def test_held_progress_expires_after_sigterm(
     expire_progress(federation)
 
     assert run_job(site_directory).rare[:2].tolist() == [0, expected_value]
+
+
+@pytest.mark.parametrize(
+    ("train", "expected_value"),
+    [
+        (train_against_held_element, -0.5),
+        pytest.param(
+            train_and_reset_held_element,
+            0,
+            marks=pytest.mark.xfail(
+                raises=AssertionError, strict=True, reason="resets are detected for whole tensors"
+            ),
+        ),
+    ],
+)
+def test_only_a_step_to_the_base_value_is_carried_after_sigterm(
+    federation, site_directory, run_terminated_round, train, expected_value
+):
+    run_terminated_round(train)
+    expire_progress(federation)
+
+    assert run_job(site_directory).rare[:2].tolist() == [expected_value, 0.5]
 
 
 def test_expired_block_without_later_training_is_not_carried(
