@@ -336,6 +336,39 @@ def test_replica_that_starts_again_at_version_0_suspends_the_service(tmp_path):
         wait_until(lambda: read_worker_attestation(path).claims.version.number == 4, 60)
 
 
+UNDETECTED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md"
+)
+
+
+@pytest.mark.parametrize("is_initial", [False, pytest.param(True, marks=UNDETECTED)])
+def test_higher_witness_suspends_the_service_after_an_accepted_loss(tmp_path, is_initial):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        (replica,), (worker,) = cluster.replicas, cluster.workers
+        wait_until(lambda: any(worker.data_directory.rglob("attestation.json")), 60)
+        path = next(worker.data_directory.rglob("attestation.json")).parent
+        copy_disk(replica)
+        if is_initial:
+            shutil.rmtree(replica.directory / "disk-copy/etcd")
+        assert [cluster.close_round() for _ in range(5)][-1] == 5
+        wait_until(lambda: read_worker_attestation(path).claims.version.number == 5, 60)
+        worker.kill()
+        restore_disk(replica)
+        replica.start()
+        assert cluster.operator.accept_loss(1, 120) == 3
+
+        worker.start()
+
+        def is_attestation_replaced():
+            return read_worker_attestation(path).claims.version.number < 5
+
+        wait_until(
+            lambda: "proves that version 5" in read_health(cluster) or is_attestation_replaced(), 60
+        )
+        if is_attestation_replaced():
+            pytest.fail("the worker's attestation of version 5 had no effect")
+
+
 def test_disk_from_an_earlier_restore_with_the_same_number_suspends_the_service(tmp_path):
     with create_cluster(tmp_path, replica_count=1) as cluster:
         sites = [cluster.enroll_site(name) for name in "ab"]
