@@ -20,4 +20,7 @@ An existing test expected `backup` to refuse a directory for a foreign record ab
 
 **A gap in the first fix,** found by an independent test of it, by a model. The replay still applied an interrupted attempt, so a block came back frozen.
 
-**Tests.** `test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped` and `test_survivor_omits_the_settings_of_an_uncommitted_extension`.
+**A regression of that repair,** found by another such test. Attempts with the settings A, B and A were logged as A and B, so the restore applied B. An attempt is now
+logged unless it repeats the last one. A ledger of 0.3.0 stays ambiguous, so the restore warns of a version with several attempts.
+
+**Tests.** `test_last_logged_extension_is_the_last_attempt`, `test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped` and `test_survivor_omits_the_settings_of_an_uncommitted_extension`.

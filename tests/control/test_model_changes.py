@@ -169,7 +169,7 @@ def test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped(tm
         assert operator.get_status(60).blocks["encoder.ecg"].min_contributors == 1
 
 
-def test_survivor_omits_the_settings_of_an_uncommitted_extension(tmp_path, monkeypatch):
+def test_survivor_omits_the_settings_of_an_uncommitted_extension(tmp_path, monkeypatch, caplog):
     read_version = RestoreSource.read_version
 
     def read_with_interrupted_attempt(source, number):
@@ -195,6 +195,7 @@ def test_survivor_omits_the_settings_of_an_uncommitted_extension(tmp_path, monke
         restore_cluster(cluster, tmp_path / "backup", number, survivor_directory)
 
         assert operator.get_status(60).settings == expected
+        assert "version 1 had several attempts" in caplog.text
 
 
 def test_open_client_and_file_commands_work_across_an_extension(tmp_path):

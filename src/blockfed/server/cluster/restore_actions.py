@@ -56,6 +56,9 @@ class ActionReplay:
             if record.manifest.new_extension and attempts:
                 values: Any = attempts[-1].arguments["values"]
                 self.state = apply_change(self._layout, self.state, values)
+                if attempts[1:]:  # a leader of 0.3.0 did not log a return to an earlier attempt
+                    message = "version %d had several attempts of `%s`; check `config show`"
+                    logger.warning(message, number, EXTEND_COMMAND)
             self.state = self.state.apply_commit(
                 record.id, record.manifest, record.manifest.created_at
             )

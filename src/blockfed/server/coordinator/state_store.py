@@ -386,10 +386,10 @@ class StateStore:
     @serialize_requests
     async def log_request(self, action: Action) -> None:
         """Log `action` before the driver performs it, unless that was done in this round."""
-        if not any(
-            (logged.command, logged.arguments) == (action.command, action.arguments)
-            for logged in self.actions
-        ):
+        logged = [other.arguments for other in self.actions if other.command == action.command]
+        if action.command == keys.EXTEND_COMMAND:  # a restore applies the last attempt's settings
+            logged = logged[-1:]
+        if action.arguments not in logged:
             await self.write_with_action(Transaction(), action)
 
     async def write_with_action(self, transaction: Transaction, action: Action) -> None:
