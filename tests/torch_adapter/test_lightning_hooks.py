@@ -452,6 +452,39 @@ def test_model_pruning_works_if_no_snapshot_sees_a_mask(
     assert federation.fetch_values("common", 4) == [epoch_count] * 3 + [0]
 
 
+class ResumedSampler(torch.utils.data.SequentialSampler):
+    def __iter__(self):
+        return iter(range(4, len(self)))
+
+
+UNKNOWN_OFFSET = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may have resumed")
+
+
+@pytest.mark.parametrize(
+    ("sampler", "expected_count"),
+    [(None, 8), (ResumedSampler(range(9)), 5), pytest.param(range(9), 8, marks=UNKNOWN_OFFSET)],
+    ids=["default", "resumed", "custom"],
+)
+def test_resumed_epoch_counts_its_last_batch(federation, tmp_path, sampler, expected_count):
+    """Lightning runs 2 of the 3 batches. Unless the sampler resumes, those are the full ones."""
+    examples, path = list(torch.zeros(9, 5)), tmp_path / "step.ckpt"
+    loader = torch.utils.data.DataLoader(examples, 4, sampler=sampler, collate_fn=torch.cat)
+    trainer = build_trainer()
+    trainer.fit_loop.epoch_loop.max_steps = 1
+    trainer.callbacks.append(
+        lightning.pytorch.callbacks.LambdaCallback(
+            on_train_batch_end=lambda *_: trainer.save_checkpoint(path)
+        )
+    )
+    trainer.fit(ImageListModule(), loader)
+    resumed_trainer = build_trainer(federation.enroll_site(), {"rare": 9})
+    resumed_trainer.fit(ImageListModule(), loader, ckpt_path=path)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.step_count == 2
+    assert update.trained_counts == {"rare": expected_count}
+
+
 def test_rounding_of_an_average_declares_no_untrained_block(federation):
     with Client(federation.enroll_site()) as first, Client(federation.enroll_site()) as second:
         for client in (first, second):

@@ -146,7 +146,9 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if (sampler := getattr(loader, "batch_sampler", None)) is None:
             return 0
         if size := getattr(sampler, "batch_size", None):
-            drawn_count = batch_index * size - self._missing_row_count
+            drawn_count = (
+                _count_drawn_batches(trainer, batch_index) * size - self._missing_row_count
+            )
             remaining_count = get_length(find_sampler(loader)) - drawn_count
             return int(min(size, remaining_count) if remaining_count > 0 else size)
         size = pop_sampled_size(_find_iterator(trainer))
@@ -177,6 +179,15 @@ def _find_iterator(trainer: Trainer) -> object:
         (iterator,) = loop._combined_loader._iterator.iterators
         return iterator
     return None
+
+
+def _count_drawn_batches(trainer: Trainer, batch_index: int) -> int:
+    """In a resumed epoch, `batch_index` continues, but PyTorch's own samplers start again."""
+    loader: Any = trainer.train_dataloader
+    samplers = loader.batch_sampler, find_sampler(loader)
+    is_restarted = all(type(x).__module__.startswith("torch.utils.data.") for x in samplers)
+    yielded_count: int = getattr(_find_iterator(trainer), "_num_yielded", 0)
+    return min(batch_index, yielded_count - 1) if is_restarted and yielded_count else batch_index
 
 
 def _has_validation_hook(owner: Callback | LightningModule) -> bool:
