@@ -58,7 +58,8 @@ def run_sharded_rounds(
                 ):
                     yield sharded_round
             except GeneratorExit:
-                ranks.gather_after_interruption()
+                with termination.defer_interrupt_if_requested():
+                    ranks.gather_after_interruption()
                 raise
             ranks.gather_state()
 

@@ -7,6 +7,7 @@ import os
 import signal
 import sys
 import threading
+import time
 import traceback
 from collections.abc import Callable, Iterator
 from types import FrameType
@@ -18,6 +19,7 @@ EXIT_STATUS = 128 + signal.SIGTERM  # as a shell reports a process that SIGTERM 
 # The wait for the end of a step. A scheduler sends SIGKILL 10 to 30 s after SIGTERM.
 STEP_WAIT_SECONDS = 1
 RANK_STEP_WAIT_SECONDS = 10  # a rank that leaves a step alone blocks the others' collectives
+REPEATED_INTERRUPT_SECONDS = 10  # a dying launcher may send SIGINT once for each of its threads
 
 logger = logging.getLogger(__name__)
 
@@ -32,6 +34,9 @@ class Termination:
         self._timer: threading.Timer | None = None  # exists once an exit is due
         self._is_deferred = self._is_overdue = self._has_raised = False
         self._deferred_call: Callable[[], object] | None = None  # of the program's own handler
+        self._is_interrupt_deferred = self._has_interrupt_handler = False
+        self._deferred_interrupt: Callable[[], object] | None = None  # calls the SIGINT handler
+        self._interrupted_at: float | None = None  # the first SIGINT after SIGTERM
         self.is_requested = False
 
     @property
@@ -51,6 +56,7 @@ class Termination:
 
     def raise_exit(self) -> NoReturn:
         self.is_requested = self._has_raised = True
+        self.install_interrupt_handler()
         raise SystemExit(EXIT_STATUS)
 
     @contextlib.contextmanager
@@ -67,8 +73,8 @@ class Termination:
         self._wait_seconds = RANK_STEP_WAIT_SECONDS if has_ranks else STEP_WAIT_SECONDS
         try:
             yield
-        except SystemExit as error:
-            if self.is_exit_due and isinstance(error.__context__, GeneratorExit):
+        except (SystemExit, KeyboardInterrupt) as error:
+            if self.is_exit_due and _follows_generator_exit(error):
                 _terminate_if_ignored(error)
             raise
         finally:
@@ -83,27 +89,45 @@ class Termination:
 
     @contextlib.contextmanager
     def defer_exit(self, is_deferred: bool = True) -> Iterator[None]:
-        """Delay `SystemExit` and the program's handler. `is_deferred=False` allows them again."""
+        """Delay the effects of SIGTERM and of a later SIGINT. `is_deferred=False` allows them."""
         if not _is_main_thread():
             yield
             return
-        was_deferred, self._is_deferred = self._is_deferred, is_deferred
-        try:
-            if not is_deferred:
-                self.call_deferred_handler()
-            self._raise_if_overdue()
-            yield
-        finally:
-            self._is_deferred = was_deferred
-            if not was_deferred:
-                self.call_deferred_handler()
+        with self.defer_interrupt_if_requested(is_deferred):
+            was_deferred, self._is_deferred = self._is_deferred, is_deferred
+            try:
+                if not is_deferred:
+                    self.call_deferred_handler()
+                self._raise_if_overdue()
+                yield
+            finally:
+                self._is_deferred = was_deferred
+                if not was_deferred:
+                    self.call_deferred_handler()
         self._raise_if_overdue()
 
     @contextlib.contextmanager
-    def defer_interrupt_if_requested(self) -> Iterator[None]:
-        """Delay `KeyboardInterrupt` after SIGTERM: a launcher's death sends its ranks SIGINT."""
-        with defer_interrupt() if self.is_requested else contextlib.nullcontext():
+    def defer_interrupt_if_requested(self, is_deferred: bool = True) -> Iterator[None]:
+        """Delay a SIGINT that follows SIGTERM: a launcher's death sends its ranks one."""
+        if not _is_main_thread():
             yield
+            return
+        was_deferred, self._is_interrupt_deferred = self._is_interrupt_deferred, is_deferred
+        try:
+            self.install_interrupt_handler()
+            self._deliver_interrupt()
+            yield
+        finally:
+            self._is_interrupt_deferred = was_deferred
+            self._deliver_interrupt()
+
+    def install_interrupt_handler(self, is_forced: bool = False) -> None:
+        if self._has_interrupt_handler and not is_forced:
+            return  # a newer handler of the program may call `_handle_interrupt`
+        is_handled = self.is_requested and self._exit_callbacks and _is_main_thread()
+        if is_handled and callable(signal.getsignal(signal.SIGINT)):
+            self._replace_handler(signal.SIGINT, self._handle_interrupt)
+            self._has_interrupt_handler = True
 
     def call_deferred_handler(self) -> None:
         if _is_main_thread() and (call := self._deferred_call):
@@ -120,21 +144,46 @@ class Termination:
 
     def reset_state(self) -> None:
         """Restore each signal handler, unless the program has replaced it since."""
+        own_handlers = self._handle_signal, self._handle_interrupt, _ignore_signal
         for number, handler in self._previous_handlers.items():
-            if signal.getsignal(number) in (self._handle_signal, _ignore_signal):
+            if signal.getsignal(number) in own_handlers:
                 signal.signal(number, handler)
         if self._timer:
             self._timer.cancel()
         self._exit_callbacks, self._timer, self._deferred_call = [], None, None
+        self._deferred_interrupt = self._interrupted_at = None
         self.is_requested = self._is_overdue = self._has_raised = False
+        self._has_interrupt_handler = False
 
     def _replace_handler(self, number: int, handler: Callable[[int, Any], None]) -> None:
         if signal.getsignal(number) != handler:
             self._previous_handlers[number] = signal.getsignal(number)
             signal.signal(number, handler)
 
+    def _handle_interrupt(self, number: int, frame: FrameType | None) -> None:
+        call_handler = functools.partial(self._previous_handlers[number], number, frame)
+        if self._interrupted_at is None:
+            self._interrupted_at, self._deferred_interrupt = time.monotonic(), call_handler
+            if self._is_interrupt_deferred:
+                _report_deferred_interrupt()
+            self._deliver_interrupt()
+        elif time.monotonic() - self._interrupted_at < REPEATED_INTERRUPT_SECONDS:
+            _report_deferred_interrupt()
+        else:  # the exit may wait without a timeout
+            self._deferred_interrupt = None
+            call_handler()
+
+    def _deliver_interrupt(self) -> None:
+        if not self._is_interrupt_deferred and (call_handler := self._deferred_interrupt):
+            self._deferred_interrupt = None
+            call_handler()
+
     def _handle_signal(self, number: int, frame: FrameType | None) -> None:
-        self.is_requested = bool(self._exit_callbacks)
+        self.is_requested = self._exit_callbacks != []  # a SIGINT may raise at any function call
+        try:
+            self.install_interrupt_handler()
+        finally:
+            self.install_interrupt_handler()  # if a SIGINT has interrupted the first call
         # A scheduler signals DataLoader workers too, and PyTorch's handler would raise at any line.
         if self.is_requested and callable(signal.getsignal(signal.SIGCHLD)):
             self._replace_handler(signal.SIGCHLD, _ignore_signal)
@@ -183,11 +232,28 @@ def defer_interrupt() -> Iterator[Callable[[], bool]]:
         yield lambda: bool(numbers)
     finally:
         signal.signal(signal.SIGINT, signal.default_int_handler)
-        if numbers:
-            raise KeyboardInterrupt
+        termination.install_interrupt_handler(is_forced=True)  # if SIGTERM has arrived in the block
+        if numbers and callable(handler := signal.getsignal(signal.SIGINT)):
+            handler(signal.SIGINT, None)
 
 
-def _terminate_if_ignored(error: SystemExit) -> None:
+def _report_deferred_interrupt() -> None:
+    """Write to the file descriptor, because `logging` and `sys.stderr` are not reentrant."""
+    message = (
+        "blockfed: SIGINT does not interrupt the exit after SIGTERM, which saves the training; "
+        f"repeat it after {REPEATED_INTERRUPT_SECONDS} s to interrupt that exit\n"
+    )
+    with contextlib.suppress(OSError):
+        os.write(2, message.encode())
+
+
+def _follows_generator_exit(error: BaseException) -> bool:
+    if (context := error.__context__) is None:
+        return False
+    return isinstance(context, GeneratorExit) or _follows_generator_exit(context)
+
+
+def _terminate_if_ignored(error: BaseException) -> None:
     """Python ignores `error` if it finalizes a generator after `break`, but not in `close()`."""
     previous_hook = sys.unraisablehook
 
