@@ -15,4 +15,7 @@ resets every connection is still avoided. Timeouts and refused connections are h
 The test then passed 12 times in a row. In nine traced runs, `close()` took 13-20 s eight times, and 31 s in the one that began with a single worker. Halving the number of chunks that were sent, instead of the batch, was not built:
 a connection that fails at once would leave batches of one chunk, each with a sync.
 
+**Not explained.** The independent test failed once more after the fix, on a loaded machine, and its output was not kept. In 72 further traced runs `close()` took 14-32 s, so the failure
+did not repeat. In 32 of the last 48 it took about 30 s. The two of those traces that were read began with one worker, and lost two attempts before a plan had both.
+
 **Test.** `test_persistence_returns_to_all_workers_only_after_lost_connections`. `test_worker_that_resets_each_connection_is_avoided` also passes without the fix.
