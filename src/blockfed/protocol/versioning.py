@@ -2,9 +2,9 @@
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 
-RELEASE = "0.3.1"
+RELEASE = "0.4.0"
 # Raised by each release that adds a field, a code or an endpoint.
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 MIN_PROTOCOL_VERSION = 1  # of the callers and servers that this release works with
 
 # The release that sends no version, and what stands for its versions.
