@@ -3,7 +3,8 @@
 import contextlib
 import threading
 import weakref
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
+from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 
@@ -15,7 +16,7 @@ from torch.optim.optimizer import Optimizer
 from torch.utils.hooks import unserializable_hook
 
 from blockfed.client.version_cache import Version
-from blockfed.errors import BlockfedError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.torch.arrays import convert_to_tensor, get_local_values
 from blockfed.torch.binding import ModelBinding
@@ -68,6 +69,7 @@ class RevertCheck:
         self._initial_runs: dict[str, Tensor] = {}  # before the first load, by the sampler's key
         self._parameter_ids: set[int] = set()  # that train the module, as of the last load
         self._other_optimizer_ids: set[int] = set()  # that have started a step since then
+        self._unchecked_names: set[str] = set()
         self._version_number = 0
         self._has_optimizer_step = False  # since the last `finish_step`
         observe_steps(self)
@@ -78,17 +80,27 @@ class RevertCheck:
         self._samplers, self._masters, self._stepped_master_ids = {}, {}, set()
         self._tensor_check = None
 
+    def exclude_tensors(self, binding: ModelBinding, patterns: Collection[str]) -> None:
+        """Call it before the first load, with the glob patterns of `unchecked_tensors`."""
+        names = [k for k, x in binding.schema.tensors.items() if x.kind is TensorKind.PARAMETER]
+        for pattern in [patterns] if isinstance(patterns, str) else patterns:
+            if not (matches := [name for name in names if fnmatchcase(name, pattern)]):
+                raise ConfigurationError(
+                    f"the pattern {pattern!r} of unchecked_tensors matches none of the model's "
+                    f"parameters, which are {format_names(names)}"
+                )
+            self._unchecked_names.update(matches)
+
     @contextlib.contextmanager
     def record_load(self, binding: ModelBinding, version: Version) -> Iterator[None]:
         """The body loads `version`, with or without the site's progress."""
         blocks = binding.shared_blocks & binding.permitted_blocks
         samplers = {}
         for block in blocks:
-            tensors = select_tensors(binding, [block], TensorKind.PARAMETER)
-            if tensors := {name: tensor for name, tensor in tensors.items() if tensor.numel()}:
+            if tensors := self._select_parameters(binding, [block]):
                 samplers[block] = self._samplers.get(block) or _BlockSampler(tensors, len(blocks))
         before = {block: value.read_sample(binding.tensors) for block, value in samplers.items()}
-        parameters = select_tensors(binding, blocks, TensorKind.PARAMETER)
+        parameters = self._select_parameters(binding, blocks)
         run_sampler, previous_check = RunSampler(parameters), self._tensor_check
         last_runs = run_sampler.read_values(parameters) if run_sampler.names else None
         yield
@@ -211,6 +223,12 @@ class RevertCheck:
             raise StaleWeightsError(self._version_number, reasons)
         samplers = self._samplers.items()
         self._record_history({block: x.read_sample(binding.tensors) for block, x in samplers})
+
+    def _select_parameters(
+        self, binding: ModelBinding, blocks: Collection[str]
+    ) -> dict[str, Tensor]:
+        tensors = select_tensors(binding, blocks, TensorKind.PARAMETER)
+        return {k: x for k, x in tensors.items() if x.numel() and k not in self._unchecked_names}
 
     def _start_tensor_check(
         self,
