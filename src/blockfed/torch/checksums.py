@@ -1,0 +1,89 @@
+"""Checksums of many tensors, cheap enough for every step. See journal/boundary-checksums.md."""
+
+import ctypes
+from collections import defaultdict
+from collections.abc import Iterable
+
+import torch
+import xxhash
+from torch import Tensor
+
+GROUP_COUNT = 16  # each takes two operations, and a temporary of this fraction of the tensors
+COLUMN_COUNT = 1021  # a prime, so that a permutation of rows moves words to other columns
+
+Checksums = list[int | Tensor]
+
+
+class ChecksumReader:
+    """Reads every bit of the tensors, without a device synchronization."""
+
+    def __init__(self) -> None:
+        self._layout: object = None  # of the tensors that `_groups` are views of
+        self._groups: list[list[Tensor]] = []
+
+    def compute_checksums(self, tensors: Iterable[Tensor]) -> Checksums:
+        checksums: Checksums = []
+        device_tensors = []
+        for tensor in tensors:
+            if tensor.is_cpu:
+                checksums.append(_hash_host_tensor(tensor))
+            else:
+                device_tensors.append(tensor)
+        for views in self._get_groups(device_tensors):
+            checksums.append(torch.cat(views).view(torch.int64).view(-1, COLUMN_COUNT).sum(0))
+        return checksums
+
+    def _get_groups(self, tensors: list[Tensor]) -> list[list[Tensor]]:
+        layout = [(x.data_ptr(), x.numel(), x.dtype) for x in tensors]
+        if layout != self._layout:
+            vectors = list(map(_flatten_tensor, tensors))
+            self._groups = [x for group in group_by_type(vectors) for x in _split_evenly(group)]
+            # A vector that is a copy has another address, so the next call replaces it.
+            self._layout = [(x.data_ptr(), x.numel(), x.dtype) for x in vectors]
+        return self._groups
+
+
+def are_checksums_equal(first: Checksums, second: Checksums) -> bool:
+    first_values, second_values = (
+        [x if isinstance(x, int) else x.tolist() for x in checksums]
+        for checksums in (first, second)
+    )
+    return first_values == second_values
+
+
+def group_by_type(tensors: Iterable[Tensor]) -> list[list[Tensor]]:
+    """Return one list for each device and dtype, as a multi-tensor kernel requires."""
+    groups = defaultdict(list)
+    for tensor in tensors:
+        groups[tensor.device, tensor.dtype].append(tensor)
+    return list(groups.values())
+
+
+def _hash_host_tensor(tensor: Tensor) -> int:
+    """`Tensor.numpy` is slower, and forbids any later resize of the storage."""
+    values = tensor if tensor.is_contiguous() else _flatten_tensor(tensor)
+    return xxhash.xxh3_64_intdigest((ctypes.c_char * values.nbytes).from_address(values.data_ptr()))
+
+
+def _flatten_tensor(tensor: Tensor) -> Tensor:
+    """Return the elements in memory order, as a view unless they have gaps or overlap."""
+    axes = sorted(range(tensor.ndim), key=tensor.stride, reverse=True)
+    return tensor.detach().permute(axes).contiguous().view(-1)
+
+
+def _split_evenly(vectors: list[Tensor]) -> list[list[Tensor]]:
+    """Return at most `GROUP_COUNT` lists of views, each a multiple of `COLUMN_COUNT` words long."""
+    row_size = COLUMN_COUNT * 8  # in elements, which makes whole rows for every item size
+    element_count = sum(map(len, vectors))
+    row_count = -(-element_count // row_size)
+    group_size = -(-row_count // GROUP_COUNT) * row_size
+    groups: list[list[Tensor]] = []
+    free_size = 0
+    for vector in (*vectors, vectors[0].new_zeros(-element_count % row_size)):
+        while len(vector):
+            if not free_size:
+                groups.append([])
+                free_size = group_size
+            groups[-1].append(view := vector[:free_size])
+            vector, free_size = vector[free_size:], free_size - len(view)
+    return groups
