@@ -4,8 +4,11 @@ PyTorch's global optimizer hooks attach nothing to a model. They do not see a st
 compiled, replayed from a CUDA graph or written by hand.
 """
 
+import contextlib
 import threading
 import weakref
+from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from typing import Protocol
 
 import torch
@@ -25,9 +28,16 @@ class StepStartObserver(Protocol):
     def record_step_start(self, optimizer: Optimizer) -> None: ...
 
 
+class ModeSwitchObserver(Protocol):
+    def record_mode_switch(self, parameters: list[Tensor]) -> AbstractContextManager[None]:
+        """In the body, a schedule-free optimizer's `train` or `eval` moves `parameters`."""
+
+
 observer_lock = threading.RLock()  # held while any observer runs
 _observers: weakref.WeakSet[StepObserver] = weakref.WeakSet()
 _start_observers: weakref.WeakKeyDictionary[StepStartObserver, None] = weakref.WeakKeyDictionary()
+_switch_observers: weakref.WeakSet[ModeSwitchObserver] = weakref.WeakSet()
+_wrapped_optimizer_ids: set[int] = set()  # during their wrapper's step
 
 
 class StepCounter:
@@ -58,15 +68,40 @@ def observe_step_starts(observer: StepStartObserver) -> None:
         _start_observers[observer] = None
 
 
+def observe_mode_switches(observer: ModeSwitchObserver) -> None:
+    with observer_lock:
+        _switch_observers.add(observer)
+
+
+@contextlib.contextmanager
+def report_mode_switch(parameters: list[Tensor]) -> Iterator[None]:
+    with observer_lock, contextlib.ExitStack() as stack:
+        for observer in list(_switch_observers):
+            stack.enter_context(observer.record_mode_switch(parameters))
+        yield
+
+
+@contextlib.contextmanager
+def report_outer_step(optimizer: Optimizer) -> Iterator[None]:
+    """Report the body as a step of `optimizer`, instead of the step that it calls."""
+    _report_step_start(optimizer)
+    try:
+        _wrapped_optimizer_ids.add(id(optimizer))
+        yield
+    finally:
+        _wrapped_optimizer_ids.discard(id(optimizer))
+    _report_step(optimizer)
+
+
 def _report_step_start(optimizer: Optimizer, *_: object) -> None:
-    if not torch.compiler.is_compiling():
+    if not torch.compiler.is_compiling() and id(optimizer) not in _wrapped_optimizer_ids:
         with observer_lock:
             for observer in list(_start_observers):
                 observer.record_step_start(optimizer)
 
 
 def _report_step(optimizer: Optimizer, *_: object) -> None:
-    if not torch.compiler.is_compiling():
+    if not torch.compiler.is_compiling() and id(optimizer) not in _wrapped_optimizer_ids:
         with observer_lock:
             for observer in _observers:
                 observer.record_step(optimizer)
