@@ -107,3 +107,13 @@ def test_sites_that_enroll_after_the_workers_leave_memory_even_and_losses_cheap(
     assert max(map(len, before.shards)) < 1.3 * len(layout.chunks) / worker_count
     pairs = zip(list_owner_ids(before), list_owner_ids(after), strict=True)
     assert {old for old, new in pairs if old != new} == {"0"}
+
+
+@pytest.mark.parametrize("worker_count", [4, 29, 64])
+def test_unchanged_workers_keep_their_chunks_after_an_enrollment_or_a_loss(worker_count):
+    layout, workers = build_layout(CHUNK_COUNTS), build_workers(worker_count)
+    before_enrollment = place_chunks(layout, workers, {}, None)
+    after_loss = place_chunks(layout, workers[1:], SITE_COUNTS, before_enrollment)
+
+    for placement in (before_enrollment, after_loss):
+        assert place_chunks(layout, placement.workers, SITE_COUNTS, placement) == placement

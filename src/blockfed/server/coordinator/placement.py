@@ -70,8 +70,8 @@ def place_chunks(
 ) -> Placement:
     """Divide the expected load, bytes times sites, by weight, and move as few chunks as possible.
 
-    A chunk that moves must be sent again by every site that has staged it, so the loss of a worker
-    moves only its own. Without `measured_weights`, those of `previous` stay.
+    A chunk that moves must be sent again by every site that has staged it, so only a new worker or
+    weight takes one from a remaining owner. Without `measured_weights`, those of `previous` stay.
     """
     workers = sorted(workers, key=lambda worker: (worker.machine, worker.address.port))
     worker_indexes = {worker.worker_id: worker_index for worker_index, worker in enumerate(workers)}
@@ -80,10 +80,9 @@ def place_chunks(
     if previous:
         for index, owner in enumerate(previous.owners[: len(old_owners)]):
             old_owners[index] = worker_indexes.get(previous.workers[owner].worker_id)
-        is_resized = len(previous.owners) != len(old_owners)  # by an extension of the model
-        may_rebalance = bool(measured_weights) or not (
-            worker_indexes.keys() < previous.worker_ids
-            or (is_resized and worker_indexes.keys() == previous.worker_ids)
+        old_weights = {worker.worker_id: worker.weight for worker in previous.workers}
+        may_rebalance = bool(measured_weights) or any(
+            old_weights.get(worker.worker_id) != worker.weight for worker in workers
         )
     measured_weights = measured_weights or (previous.measured_weights if previous else {})
     weights = [measured_weights.get(worker.worker_id, worker.weight) for worker in workers]
