@@ -9,10 +9,12 @@ from blockfed.server.coordinator.uploads import PendingUpload
 from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers
 
 
-def build_upload(site, block, bytes_per_second):
-    base = VersionId(number=0, digest="0" * 64)
+def build_upload(site, block, bytes_per_second, base_number=0, **fields):
+    base = VersionId(number=base_number, digest="0" * 64)
     declaration = Declaration(update_id="0" * 32, base=base, example_counts={block: 1})
-    return PendingUpload(site, declaration, active_at=0, bytes_per_second=bytes_per_second)
+    return PendingUpload(
+        site, declaration, active_at=0, bytes_per_second=bytes_per_second, **fields
+    )
 
 
 def test_rare_blocks_are_admitted_first_and_then_long_transfers():
@@ -139,3 +141,41 @@ def test_wide_upload_reserves_twice_its_size_or_all_budgets(
     selected = build_admission(memory_count, disk_count).select_uploads(uploads, 0, 600, [])
 
     assert len(selected) == expected_count
+
+
+def test_confirmed_updates_are_admitted_first_and_then_those_of_earlier_rounds():
+    uploads = [
+        build_upload("confirmed", "report", None, base_number=5, is_confirmed=True),
+        build_upload("round-4", "report", None, base_number=3),
+        build_upload("round-6-rare", "pathology", None, base_number=5),
+        build_upload("round-5", "report", None, base_number=4),
+        build_upload("round-6-long", "report", 1e8, base_number=5),
+        build_upload("round-6-stale", "report", 1e9, base_number=1, declared_staleness=4),
+    ]
+
+    assert build_admission(6, 0).select_uploads(uploads[::-1], 0, 600, []) == uploads
+
+
+def test_waiting_upload_gains_precedence_once_it_is_persisted():
+    admission = build_admission(1, 0)
+    first, second = build_upload("first", "report", 1e8), build_upload("second", "report", None)
+    assert admission.select_uploads([first, second], 0, 600, []) == [first]
+
+    second.is_confirmed = True
+
+    assert admission.select_uploads([first, second], 1, 600, []) == [second]
+
+
+@pytest.mark.parametrize(("base_number", "is_admitted"), [(0, True), (1, False)])
+def test_later_round_leaves_the_disks_to_an_upload_that_exceeds_the_memory(
+    base_number, is_admitted
+):
+    running, large = build_upload("running", "report", 1e6), build_upload("large", "report", None)
+    running.set_grant(object(), 0, is_resumed=False)
+    running.is_slow = True
+    large.declaration = large.declaration.replace(example_counts={"report": 1, "xray": 1})
+    small = build_upload("small", "report", 1e6, base_number)
+
+    selected = build_admission(1, 2.5).select_uploads([running, large, small], 0, 600, [])
+
+    assert selected == [small] * is_admitted

@@ -3,6 +3,9 @@
 Fast uploads are admitted within the workers' memory, so a burst never touches a disk. Slow ones
 would occupy that memory for minutes, so they draw on the disk budget, and those that will miss
 the deadline on half of it at most.
+
+Uploads wait in cohorts: first the accepted and persisted updates, then those of each round, oldest
+first. Rare blocks and transfer times order only the members of a cohort, so that none starves.
 """
 
 import math
@@ -28,6 +31,7 @@ MIN_IDLE_SECONDS = 5  # longer than the gap between two waves of uploads
 ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
 OVERCOMMIT_STALL_SECONDS = 3  # longer than the interval of the workers' reports
 RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
+RARE_BLOCK_LEAD_ROUNDS = 1  # so a backlog from the previous round does not hold a rare block
 
 
 class _Demand(NamedTuple):
@@ -39,7 +43,9 @@ class _Demand(NamedTuple):
     bytes_per_second: float | None
     seconds: float  # of the transfer at that rate
     declared_second: int
-    priority: tuple[float, float, int, int, str]
+    is_confirmed: bool
+    cohort: float
+    priority: tuple[float, float, float, int, int, str]
 
 
 class Admission:
@@ -99,10 +105,13 @@ class Admission:
                 free_memory -= size
 
         selected: list[PendingUpload] = []
+        last_cohort = math.inf
         is_memory_full = False  # later, smaller uploads must not starve a large one
         for upload, demand in self._demands.items():
             if upload.grant:
                 continue
+            if demand.cohort > last_cohort:
+                break
             size, seconds = demand.size, demand.seconds
             if demand.exceeds_memory or seconds > SLOW_UPLOAD_SECONDS:
                 is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
@@ -127,6 +136,8 @@ class Admission:
             if not is_memory_full:
                 free_memory -= size
                 selected.append(upload)
+            elif demand.exceeds_memory:  # it waits for the disks, so later cohorts get none
+                last_cohort = demand.cohort
         return selected
 
     def find_excess_uploads(
@@ -173,7 +184,11 @@ class Admission:
         demands, is_sorted = self._demands, True
         for upload in uploads:
             demand = demands.get(upload)
-            if demand is None or demand.bytes_per_second != upload.bytes_per_second:
+            if (
+                demand is None
+                or demand.bytes_per_second != upload.bytes_per_second
+                or demand.is_confirmed != upload.is_confirmed
+            ):
                 declared_second = demand.declared_second if demand else int(now)
                 demands[upload], is_sorted = self._compute_demand(upload, declared_second), False
         if len(demands) > len(uploads):
@@ -199,7 +214,13 @@ class Admission:
         seconds = int(schema_size.sum()) / rate if rate else 0
         site_count = min(self._site_counts[block] for block in blocks)
         rare_site_count = RARE_BLOCK_FRACTION * max(self._site_counts.values(), default=0)
+        cohort: float = upload.declaration.base.number + upload.declared_staleness
+        if upload.is_confirmed:
+            cohort = -math.inf
+        elif site_count < rare_site_count:
+            cohort -= RARE_BLOCK_LEAD_ROUNDS
         priority = (
+            cohort,
             min(site_count, rare_site_count),  # rare blocks go first
             -seconds,  # long transfers decide when the last upload ends
             site_count,
@@ -207,7 +228,15 @@ class Admission:
             upload.declaration.update_id,  # sites that declare back to back may share one link
         )
         return _Demand(
-            size, fraction_size, exceeds_memory, rate, seconds, declared_second, priority
+            size,
+            fraction_size,
+            exceeds_memory,
+            rate,
+            seconds,
+            declared_second,
+            upload.is_confirmed,
+            cohort,
+            priority,
         )
 
     def _compute_fraction_size(self, declaration: Declaration) -> NDArray[np.int64]:

@@ -98,6 +98,7 @@ class LeaderContext:
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
         self.uploads = UploadTable()
+        self.first_round_number = state_store.round.number  # of this term
         # By site: the update that a later one waits for, and the last round in which it did.
         self.awaited_updates: dict[str, tuple[str, int]] = {}
         self.dropped_update_ids: dict[str, str] = {}  # by site: one that it will not resend

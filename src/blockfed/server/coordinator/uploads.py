@@ -94,6 +94,8 @@ class PendingUpload:
     site: str
     declaration: Declaration
     active_at: float  # the last request or staged chunk
+    declared_staleness: int = 0  # of its base, when it began to wait; 0 if that is unknown
+    is_confirmed: bool = False  # it is persisted, or was accepted before a void
     bytes_per_second: float | None = None
     avoided_workers: tuple[Address, ...] = ()  # by the plan that the site is running
     # Set by admission.

@@ -94,10 +94,7 @@ async def advance_update(
                 awaited_id = awaited_id if state_store.state.feature_level >= 3 else ""
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
             if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
-                upload = PendingUpload(site.name, declaration, active_at=get_monotonic_time())
-                context.uploads.add_upload(upload)
-                context.admission_signal.notify()
-                return _advance_upload(context, upload, request)
+                return _advance_upload(context, _start_upload(context, site, declaration), request)
             faults = await find_envelope_faults(context, {site.name: declaration.envelope})
             fault, is_envelope_checked = faults.get(site.name), True
             continue
@@ -135,6 +132,27 @@ def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool
     return not upload.completion and get_monotonic_time() - upload.active_at >= ABSENT_SITE_SECONDS
 
 
+def _start_upload(
+    context: LeaderContext, site: SiteRecord, declaration: Declaration
+) -> PendingUpload:
+    upload = PendingUpload(site.name, declaration, active_at=get_monotonic_time())
+    # In the first round of a term, it may have waited under other leaders since its base.
+    if (round_number := context.state_store.round.number) > context.first_round_number:
+        upload.declared_staleness = round_number - 1 - declaration.base.number
+    context.uploads.add_upload(upload)
+    context.admission_signal.notify()
+    return upload
+
+
+def _is_confirmed(context: LeaderContext, site: str, declaration: Declaration) -> bool:
+    """Return whether the site may have exited, because the update was accepted or persisted."""
+    return (
+        context.state_store.find_acceptance(site, declaration) is not None
+        or context.state_store.round.has_sealed_update(site, declaration)
+        or any(u.declaration == declaration for u in context.persisted.list_site_updates(site))
+    )
+
+
 def _advance_upload(
     context: LeaderContext, upload: PendingUpload, request: SubmitRequest
 ) -> UpdateStatus:
@@ -143,6 +161,7 @@ def _advance_upload(
     upload.bytes_per_second = request.upload_bytes_per_second
 
     if upload.grant is None or context.routing is None:
+        upload.is_confirmed = _is_confirmed(context, upload.site, upload.declaration)
         return UpdateStatus(state=UpdateState.WAITING)
     completion = request.completion
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
