@@ -1,7 +1,8 @@
 """Whether every rank runs `join_federation`, and the check for a rank that runs it alone."""
 
+import json
 import logging
-import os
+import secrets
 import time
 from collections.abc import Generator, Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -19,6 +20,7 @@ from blockfed.torch.group_pool import get_store
 
 RENDEZVOUS_SECONDS = 20
 POLL_SECONDS = 0.05
+NONCE_KEY = "blockfed/rendezvous"  # has the nonce of the first rank's latest call
 
 logger = logging.getLogger(__name__)
 
@@ -27,29 +29,13 @@ def wait_for_ranks(group: "distributed.ProcessGroup", site_directory: str | Path
     """Return whether the ranks of `group` join as one site.
 
     It uses the group's store, because a collective would pair with an absent rank's next one.
+    `torchrun` keeps that store in a restart, so a rank trusts only a reply to its own nonce.
     """
-    store = get_store(group)
-    # `torchrun` keeps the store in a restart. On several nodes, each agent has its own count.
-    is_single_node = os.environ.get("GROUP_WORLD_SIZE") == "1"
-    restart_count = os.environ.get("TORCHELASTIC_RESTART_COUNT", "0") if is_single_node else "0"
-    prefix = f"blockfed/attempt-{restart_count}"
-    call_index = store.add(f"{prefix}/call_count/{group.rank()}", 1)
-    directory_key, mode_key = (f"{prefix}/{call_index}/{key}" for key in ("directory", "mode"))
-    directory = str(Path(site_directory))
+    store, directory = get_store(group), str(Path(site_directory))
+    nonce = f"{NONCE_KEY}/{secrets.token_hex(8)}"
     if group.rank() > 0:
-        if store.get(directory_key).decode() != directory:
-            return False  # another site
-        if store.compare_set(mode_key, "", "all") != b"all":
-            raise ConfigurationError(
-                f"rank {distributed.get_rank()} entered join_federation over {RENDEZVOUS_SECONDS} "
-                "s after the first rank; call torch.distributed.barrier() before the loop"
-            )
-        return True
-    store.set(directory_key, directory)
-    deadline = time.monotonic() + RENDEZVOUS_SECONDS
-    while not store.check([mode_key]) and time.monotonic() < deadline:
-        time.sleep(POLL_SECONDS)
-    if store.compare_set(mode_key, "", "single") == b"all":
+        return _request_directory(store, nonce, group.rank(), directory) == directory
+    if _answer_requests(store, nonce, group.size(), directory):
         return True
     logger.warning(
         "no other rank entered join_federation with %s in %s s, so only this rank loads versions",
@@ -57,6 +43,51 @@ def wait_for_ranks(group: "distributed.ProcessGroup", site_directory: str | Path
         RENDEZVOUS_SECONDS,
     )
     return False
+
+
+def _answer_requests(store: Any, nonce: str, rank_count: int, directory: str) -> bool:
+    """On the first rank. Once a rank has joined, it waits for the others without a timeout."""
+    store.set(NONCE_KEY, nonce)
+    deadline, has_peer = time.monotonic() + RENDEZVOUS_SECONDS, False
+    request_keys = {f"{nonce}/request/{rank}" for rank in range(1, rank_count)}
+    while request_keys and (has_peer or time.monotonic() < deadline):
+        time.sleep(POLL_SECONDS)
+        for key in [key for key in request_keys if store.check([key])]:
+            peer_nonce, peer_directory = json.loads(store.get(key))
+            store.set(f"{peer_nonce}/reply", directory)
+            has_peer |= peer_directory == directory
+            request_keys.remove(key)
+    if request_keys:
+        store.set(f"{nonce}/expired", directory)
+    return has_peer
+
+
+def _request_directory(store: Any, nonce: str, rank: int, directory: str) -> str:
+    """Return the site directory of the first rank."""
+    started_at, first_nonce = time.monotonic(), None
+    while not store.check([f"{nonce}/reply"]):
+        latest_nonce = store.get(NONCE_KEY).decode()
+        # The first rank may have replied, and started its next call, since the last check.
+        if latest_nonce != first_nonce and not store.check([f"{nonce}/reply"]):
+            first_nonce = latest_nonce
+            store.set(f"{first_nonce}/request/{rank}", json.dumps([nonce, directory]))
+        wait_seconds = time.monotonic() - started_at
+        # An expired call may precede a restart, so the first rank gets time for a new one.
+        if wait_seconds > RENDEZVOUS_SECONDS and store.check([f"{first_nonce}/expired"]):
+            if (first_directory := store.get(f"{first_nonce}/expired").decode()) != directory:
+                return str(first_directory)
+            raise _build_timeout_error(f"over {RENDEZVOUS_SECONDS} s before or after")
+        if wait_seconds > max(RENDEZVOUS_SECONDS, store.timeout.total_seconds()):
+            raise _build_timeout_error(f"over {wait_seconds:.0f} s before")
+        time.sleep(POLL_SECONDS)
+    return str(store.get(f"{nonce}/reply").decode())
+
+
+def _build_timeout_error(interval: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"rank {distributed.get_rank()} entered join_federation {interval} the first rank; "
+        "call torch.distributed.barrier() before the loop"
+    )
 
 
 def run_single_rank(
