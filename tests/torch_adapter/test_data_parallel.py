@@ -167,32 +167,40 @@ def test_group_reads_no_address_from_before_a_restart(tmp_path):
     torch.multiprocessing.spawn(start_rank, (acquire_group_after_a_restart, tmp_path), nprocs=2)
 
 
-def join_after_a_restart(rank, model, node_count):
-    """As under `torchrun`, the store has the keys of an attempt in which only rank 0 arrived."""
+def join_after_restarts(rank, model):
+    """As under `torchrun`, the store has the keys of an attempt in which only one rank arrived."""
     group = distributed.group.WORLD
-    os.environ.update(GROUP_WORLD_SIZE=str(node_count), TORCHELASTIC_RESTART_COUNT="0")
-    if rank == 0:
-        with patch.object(rendezvous, "RENDEZVOUS_SECONDS", 0):
+    for earlier_rank, is_killed in [(0, False), (0, True), (1, True)]:
+        for late_rank in (0, 1):
+            if rank == earlier_rank and is_killed:
+                with patch("time.sleep", side_effect=SystemExit), pytest.raises(SystemExit):
+                    rendezvous.wait_for_ranks(group, "site")
+            elif rank == earlier_rank:
+                with patch.object(rendezvous, "RENDEZVOUS_SECONDS", 0):
+                    assert not rendezvous.wait_for_ranks(group, "site")
+            distributed.barrier()
+            time.sleep(0.2 * (rank == late_rank))  # the other rank reads the old keys first
+            with patch.object(rendezvous, "RENDEZVOUS_SECONDS", TIMEOUT):
+                assert rendezvous.wait_for_ranks(group, "site")
+                assert not rendezvous.wait_for_ranks(group, f"site-{rank}")
+    if rank == 1:
+        with patch("time.sleep", side_effect=SystemExit), pytest.raises(SystemExit):
+            rendezvous.wait_for_ranks(group, "site")
+    distributed.barrier()
+    if rank == 0:  # the request of a killed rank joins nothing
+        with patch.object(rendezvous, "RENDEZVOUS_SECONDS", 0.2):
             assert not rendezvous.wait_for_ranks(group, "site")
     distributed.barrier()
-    os.environ["TORCHELASTIC_RESTART_COUNT"] = "1"
-
-    with patch.object(rendezvous, "RENDEZVOUS_SECONDS", TIMEOUT):
-        assert rendezvous.wait_for_ranks(group, "site")
 
 
-@pytest.mark.parametrize(
-    "node_count",
-    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="docs/known-issues.md"))],
-)
-def test_ranks_join_after_a_restart_that_only_one_rank_has_counted(tmp_path, node_count):
-    torch.multiprocessing.spawn(start_rank, (join_after_a_restart, tmp_path, node_count), nprocs=2)
+def test_ranks_join_after_a_restart_that_only_one_rank_has_counted(tmp_path):
+    torch.multiprocessing.spawn(start_rank, (join_after_restarts, tmp_path), nprocs=2)
 
 
 def reuse_exit_store(rank, model):
     """As after a restart by `torchrun`, a new group gets the keys of an earlier one."""
     first_barrier = exit_barrier.ExitBarrier()
-    first_barrier.wait_for_ranks()
+    first_barrier.wait_for_ranks(exit_barrier.ExitReport())
     first_barrier.close()
     with (
         patch.object(distributed.distributed_c10d, "_get_process_group_store") as get_store,

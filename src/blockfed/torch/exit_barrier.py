@@ -19,13 +19,33 @@ from blockfed.torch.termination import termination
 # For a rank that is blocked in a collective or does not answer, and after SIGTERM.
 MIN_WAIT_SECONDS = 30.0
 MAX_WAIT_SECONDS = 1800.0  # for any other rank; the default timeout of a Gloo collective
+FAILURE_WAIT_SECONDS = 10.0  # after an exception or Ctrl-C; `torchrun` kills 30 s after its signal
 POLL_SECONDS = 1
 
 logger = logging.getLogger(__name__)
 
 
+class BoundaryMatch(NamedTuple):
+    """Which tensors have the values of the last boundary."""
+
+    is_whole: bool
+    is_private: bool
+
+
+FULL_MATCH, NO_MATCH = BoundaryMatch(True, True), BoundaryMatch(False, False)
+
+
+class ExitReport(NamedTuple):
+    """The state in which a rank has left the loop."""
+
+    match: BoundaryMatch = FULL_MATCH
+    boundary_count: int = 0
+    has_failed: bool = False
+    group_names: frozenset[str] = frozenset()  # of the groups that it uses after the barrier
+
+
 class _RankState(NamedTuple):
-    has_left: bool
+    report: ExitReport | None  # None until the rank has left
     is_terminating: bool
     wait_seconds: float
     collective_counts: dict[str, int] | None  # by group name; None if a backend has no counter
@@ -42,6 +62,8 @@ class ExitBarrier:
         distributed.broadcast_object_list(keys, 0, self._group)
         self._exit_key = keys[0]
         self._left_at: float | None = None
+        self._report: ExitReport | None = None
+        self._final_states: list[_RankState] = []
         self._wakeup = threading.Event()  # this rank has left, or is closing
         self._is_closed = False
         self._failure: str | None = "the loop has ended"
@@ -49,9 +71,13 @@ class ExitBarrier:
         self._thread.start()
         atexit.register(self.close)  # finalization aborts a thread that is inside PyTorch
 
-    def wait_for_ranks(self) -> None:
-        """Return once every rank has called it, or raise `RuntimeError` on all that have."""
-        self._left_at = time.monotonic()
+    def wait_for_ranks(self, report: ExitReport) -> BoundaryMatch:
+        """Return which tensors have the values of one boundary on every rank.
+
+        Raises `RuntimeError` on all ranks that have called it, if another does not, or if one has
+        started a collective with which the others' next one would pair.
+        """
+        self._left_at, self._report = time.monotonic(), report
         self._store.set(self._exit_key, "")
         self._wakeup.set()
         self._thread.join(MIN_WAIT_SECONDS + 3 * POLL_SECONDS)
@@ -60,6 +86,7 @@ class ExitBarrier:
             self._thread.join()
         if self._failure:
             raise RuntimeError(self._failure)
+        return _combine_reports(self._final_states)
 
     def close(self) -> None:
         atexit.unregister(self.close)
@@ -73,8 +100,8 @@ class ExitBarrier:
             while not self._is_closed:
                 if self._store.check([self._exit_key]):
                     states = self._exchange_states()
-                    if all(state.has_left for state in states):
-                        self._failure = None
+                    if all(state.report for state in states):
+                        self._failure, self._final_states = None, states
                         return
                     _validate_wait(states)
                 self._wakeup.wait(POLL_SECONDS)
@@ -85,7 +112,7 @@ class ExitBarrier:
         left_at = self._left_at
         wait_seconds = 0 if left_at is None else time.monotonic() - left_at
         state = _RankState(
-            left_at is not None, termination.is_requested, wait_seconds, self._count_collectives()
+            self._report, termination.is_requested, wait_seconds, self._count_collectives()
         )
         states = [state] * self._group.size()
         with record_failure(self._group):
@@ -104,16 +131,29 @@ class ExitBarrier:
             return None
 
 
+def _combine_reports(states: list[_RankState]) -> BoundaryMatch:
+    reports = [state.report for state in states if state.report]
+    for name in {name for report in reports for name in report.group_names}:
+        if len({(state.collective_counts or {}).get(name) for state in states} - {None}) > 1:
+            raise RuntimeError("the ranks left the loop after different numbers of collectives")
+    if len({report.boundary_count for report in reports}) > 1:
+        return NO_MATCH
+    return BoundaryMatch(*map(all, zip(*(report.match for report in reports), strict=True)))
+
+
 def _validate_wait(states: list[_RankState]) -> None:
     """Every rank has the same `states`, so all of them stop waiting together."""
     wait_seconds = max(state.wait_seconds for state in states)
-    is_overdue = wait_seconds > MAX_WAIT_SECONDS or any(x.is_terminating for x in states)
+    has_failed = any(state.report and state.report.has_failed for state in states)
+    is_terminating = any(state.is_terminating for state in states)
+    is_overdue = wait_seconds > MAX_WAIT_SECONDS or has_failed or is_terminating
+    min_wait_seconds = FAILURE_WAIT_SECONDS if has_failed else MIN_WAIT_SECONDS
     for rank, state in enumerate(states):
-        if state.has_left or wait_seconds < MIN_WAIT_SECONDS:
+        if state.report or wait_seconds < min_wait_seconds:
             continue
         if is_overdue:
             raise RuntimeError(f"rank {rank} has not left the loop after {wait_seconds:.0f} s")
-        if any(other.has_left and _is_blocked_by(state, other) for other in states):
+        if any(other.report and _is_blocked_by(state, other) for other in states):
             raise RuntimeError(f"rank {rank} waits in a collective for a rank that left the loop")
 
 

@@ -3,14 +3,16 @@
 import copy
 import logging
 import sys
+from collections.abc import Collection
 from typing import Any
 
 import torch
 from torch import Tensor, distributed, nn
 from torch.utils.weak import WeakTensorKeyDictionary
 
-from blockfed.torch.exit_barrier import ExitBarrier
+from blockfed.torch.exit_barrier import NO_MATCH, BoundaryMatch, ExitBarrier, ExitReport
 from blockfed.torch.group_pool import GROUP_TIMEOUT, acquire_group
+from blockfed.torch.last_binding import match_renamed_tensors
 from blockfed.torch.naming import is_sharded_tensor
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.weight_copies import TensorWriter
@@ -30,6 +32,7 @@ class HostCopy:
         self._model = model
         self._tensors: dict[str, Tensor] = {}
         self._versions: dict[str, int] = {}  # of `_tensors`, when they last equaled the model's
+        self.boundary_count = 0  # the caller counts them
         discover_optimizers()
         self.gather_tensors()
         self.exit_barrier = ExitBarrier()
@@ -38,26 +41,44 @@ class HostCopy:
         """Copy the model's structure and values to `module`, one tensor at a time."""
         copies = {}
         for name, tensor in self._list_tensors().items():
-            value: Any = tensor.detach()
-            if is_sharded_tensor(value):
-                # An offloaded shard is in host memory, which NCCL cannot read.
-                value = value.to(value.device_mesh.device_type).full_tensor()
-            elif value.is_floating_point() and not isinstance(tensor, nn.Parameter):
-                value = self._average_buffer(value)
+            value = self._gather_value(tensor)
             if self._is_owner:
                 copies[id(tensor)] = self._store_value(name, value, tensor)
         if self._is_owner:
             _copy_structure(self._model, self.module, copies)
 
-    def gather_after_interruption(self) -> None:
-        """Gather the tensors for the last save, if every rank has left the loop."""
+    def gather_named_tensors(self, schema_names: Collection[str]) -> None:
+        """Update the tensors with `schema_names` in `module`: all, or none if a rank fails."""
+        tensors, state = self._list_tensors(), self._model.state_dict(keep_vars=True)
+        ids = {id(state[name]) for name in match_renamed_tensors(schema_names, state).values()}
+        values = {}
+        for name, tensor in tensors.items():
+            if id(tensor) in ids:
+                value = self._gather_value(tensor)
+                if self._is_owner:
+                    values[name] = value.cpu()
+        if self._is_owner:
+            for name, value in values.items():
+                self._store_value(name, value, tensors[name])
+            copies = {id(x): self._tensors[n] for n, x in tensors.items() if n in self._tensors}
+            _copy_structure(self._model, self.module, copies)
+
+    def gather_after_interruption(self, match: BoundaryMatch, has_failed: bool) -> BoundaryMatch:
+        """Return which tensors of `module` now have the shards of one boundary, from every rank."""
         if sys.is_finalizing() or not distributed.is_initialized():
-            return
+            return NO_MATCH
         try:
-            self.exit_barrier.wait_for_ranks()
+            tensors: Any = self._list_tensors().values()
+            meshes = {tensor.device_mesh for tensor in tensors if is_sharded_tensor(tensor)}
+            groups = [self.group, *(group for mesh in meshes for group in mesh.get_all_groups())]
+            names = frozenset(group.group_name for group in groups)
+            report = ExitReport(match, self.boundary_count, has_failed, names)
+            match = self.exit_barrier.wait_for_ranks(report)
             self.gather_tensors()
         except RuntimeError as error:
-            logger.error("the training since the last update or merge was not saved: %s", error)
+            logger.error("the shards' training since their last gather was not saved: %s", error)
+            return NO_MATCH
+        return match
 
     @torch.no_grad()
     def scatter_changes(self) -> None:
@@ -80,6 +101,15 @@ class HostCopy:
             if is_sharded_tensor(target):
                 value = distribute_tensor(value, target.device_mesh, target.placements)
             writer.write_tensor(target, value)
+
+    def _gather_value(self, tensor: Tensor) -> Any:
+        value: Any = tensor.detach()
+        if is_sharded_tensor(value):
+            # An offloaded shard is in host memory, which NCCL cannot read.
+            return value.to(value.device_mesh.device_type).full_tensor()
+        if value.is_floating_point() and not isinstance(tensor, nn.Parameter):
+            return self._average_buffer(value)
+        return value
 
     def _average_buffer(self, value: Tensor) -> Tensor:
         """FSDP2 does not synchronize buffers, so each rank has the statistics of its own data."""

@@ -16,6 +16,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.torch.background import run_in_background
 from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.exit_barrier import FULL_MATCH, BoundaryMatch
 from blockfed.torch.group_pool import (
     GROUP_TIMEOUT,
     acquire_group,
@@ -43,8 +44,8 @@ class RankGroup:
     def __init__(self, model: nn.Module, has_long_waits: bool = False) -> None:
         """With `has_long_waits`, `run_on_owner` may outlast the process group's timeout."""
         _validate_experts(model)
-        self._host_copy = HostCopy(model) if is_sharded_module(model) else None
-        self.module = self._host_copy.module if self._host_copy else model  # whole on the owner
+        self.host_copy = HostCopy(model) if is_sharded_module(model) else None
+        self.module = self.host_copy.module if self.host_copy else model  # whole on the owner
         self._group = self._control_group = find_process_group(model)
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
         self.has_peers = bool(self._ranks)
@@ -55,8 +56,8 @@ class RankGroup:
         self._input_key_prefix = ""  # in the store; random, because `torchrun` keeps that
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
-        if self._host_copy:
-            self._control_group = self._host_copy.group
+        if self.host_copy:
+            self._control_group = self.host_copy.group
         elif self._group and (has_long_waits or "gloo" not in distributed.get_backend(self._group)):
             # A decision that travels through the host does not synchronize the accelerator.
             timeout = GROUP_TIMEOUT if has_long_waits else None
@@ -81,8 +82,8 @@ class RankGroup:
     def close(self) -> None:
         if self._input_log:
             self._input_log.close()
-        if self._host_copy:
-            self._host_copy.exit_barrier.close()
+        if self.host_copy:
+            self.host_copy.exit_barrier.close()
         if self._control_group:
             release_group(self._control_group)
 
@@ -127,8 +128,8 @@ class RankGroup:
 
     def gather_state(self) -> None:
         """Update the owner's `module` from any shards, and its record of the blocks' inputs."""
-        if self._host_copy:
-            self._host_copy.gather_tensors()
+        if self.host_copy:
+            self.host_copy.gather_tensors()
         self.gather_inputs()
 
     def gather_inputs(self) -> None:
@@ -141,20 +142,35 @@ class RankGroup:
                 if self._selector:
                     self._selector.merge_inputs(rank_inputs)
 
-    def gather_after_interruption(self) -> None:
-        """Like `gather_state`, but some ranks may never call it."""
+    def gather_objects(self, value: Result) -> list[Result]:
+        """Return the `value` of each rank, on every rank."""
+        values = [value] * max(1, len(self._ranks))
+        if self._group:
+            with record_failure(self._control_group):
+                distributed.all_gather_object(values, value, self._control_group)
+        return values
+
+    def gather_after_interruption(
+        self, match: BoundaryMatch = FULL_MATCH, has_failed: bool = False
+    ) -> BoundaryMatch:
+        """Like `gather_state`, but some ranks may never call it. `has_failed` shortens that wait.
+
+        `match` describes this rank's model. The result describes the owner's `module`, which under
+        FSDP2 needs the same boundary on all ranks.
+        """
         self._read_published_inputs()
-        if self._host_copy:
-            self._host_copy.gather_after_interruption()
+        if self.host_copy:
+            return self.host_copy.gather_after_interruption(match, has_failed)
+        return match
 
     def broadcast_state(self, paths: Collection[str] | None = None) -> None:
         """Copy the owner's `module` to every rank's model, one tensor at a time.
 
         `paths` names the tensors that the owner has written, if those are known.
         """
-        if self._host_copy:
-            self._host_copy.scatter_changes()
-        if self._host_copy or self._group is None:
+        if self.host_copy:
+            self.host_copy.scatter_changes()
+        if self.host_copy or self._group is None:
             return
         writer = TensorWriter(self.module)
         tensors = list(get_state_tensors(self.module).values())

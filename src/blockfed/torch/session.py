@@ -24,11 +24,14 @@ from blockfed.site.missing_base import UnknownOutcomeError
 from blockfed.site.outbox import CorruptOutboxError
 from blockfed.site.policy import TooFewExamplesError, WithdrawnUpdateError, read_policy
 from blockfed.torch.arrays import convert_to_tensor
-from blockfed.torch.binding import Arrays, ModelBinding
+from blockfed.torch.binding import Arrays, ModelBinding, ModelMismatchError
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelection, BlockSelector
+from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
+from blockfed.torch.evaluation_state import enter_training_mode
 from blockfed.torch.evidence import ReferenceReader
 from blockfed.torch.frozen_parameters import FrozenParameterLog
+from blockfed.torch.last_binding import find_bound_tensors
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.optimizers import discover_optimizers
 from blockfed.torch.private_history import PrivateHistory
@@ -115,6 +118,7 @@ class SiteSession:
         discover_optimizers()
         build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
         self._private_store = PrivateStore(state_directory, model, build_metadata)
+        self._has_left_boundary = False
         self._private_history = PrivateHistory(state_directory)
         self.progress_store = ProgressStore(state_directory, build_metadata)
         self._restore_private_blocks()
@@ -134,8 +138,26 @@ class SiteSession:
     def save_private_blocks(self, is_submitted: bool) -> None:
         """Also loads what another process has saved. Does not use the network."""
         self._modalities = self.client.get_modalities(self.timeout)  # an operator can change them
-        self.bind_module()
-        self._save_private_tensors(self.binding, is_submitted)
+        try:
+            self.bind_module()
+        except ModelMismatchError:
+            self.save_interim_private_blocks()
+            raise
+        self._save_private_tensors(self.binding.private_tensors, is_submitted)
+
+    def save_interim_private_blocks(self) -> None:
+        """Call it at a boundary. It loads nothing, and logs an error instead of raising it."""
+        model = self.binding.model
+        try:
+            tensors = self._find_private_tensors()
+            ids = set(map(id, tensors.values()))
+            layers = [x for x in model.modules() if ids.intersection(map(id, x.parameters(False)))]
+            # Unlike `_verify_privacy`, `allow_changes` also works at the end of a private step.
+            with allow_changes(model), enter_training_mode(nn.ModuleList(layers)):
+                if self._private_store.save_interim_tensors(tensors):
+                    self._private_history.record_save(tensors.values())
+        except SAVE_ERRORS as error:
+            logger.error("the private blocks were not saved: %s", error)
 
     def bind_module(self) -> None:
         """The program may have replaced tensors, as a move to another device replaces buffers."""
@@ -160,17 +182,23 @@ class SiteSession:
         self._lost_blocks = lost_blocks
         self.save_private_blocks(is_submitted=False)
 
-    def save_after_interruption(self) -> None:
-        """Save the private blocks without the client, and without raising over another error."""
-        if sys.is_finalizing():
+    def save_after_interruption(self, is_at_boundary: bool = True) -> None:
+        """Save the private blocks without the client, and without raising over another error.
+
+        Unless `is_at_boundary`, they go to a conflict file, and later calls do nothing.
+        """
+        if sys.is_finalizing() or self._has_left_boundary:
             return
         try:
-            binding = ModelBinding(
-                self.binding.model, self.binding.schema, (), self._omitted_blocks
-            )
-            self._save_private_tensors(binding, is_submitted=False)
+            self._has_left_boundary = not is_at_boundary
+            tensors = self._find_private_tensors()
+            if not is_at_boundary:
+                self._verify_privacy()
+                self._private_store.save_unverified_tensors(tensors)
+                return
+            self._save_private_tensors(tensors, is_submitted=False)
             if not self.privacy:  # steps outside the loop may lack the noise
-                self._private_history.observe_later_steps(binding.private_tensors.values())
+                self._private_history.observe_later_steps(tensors.values())
         except SAVE_ERRORS as error:
             logger.error("the private blocks were not saved: %s", error)
 
@@ -355,10 +383,17 @@ class SiteSession:
         if not are_newer:
             history.record_save(tensors.values())
 
-    def _save_private_tensors(self, binding: ModelBinding, is_submitted: bool) -> None:
+    def _find_private_tensors(self) -> dict[str, Tensor]:
+        model, schema = self.binding.model, self.binding.schema
+        try:
+            return ModelBinding(model, schema, (), self._omitted_blocks).private_tensors
+        except ModelMismatchError:
+            return find_bound_tensors(self.binding, self.binding.private_tensors)
+
+    def _save_private_tensors(self, tensors: dict[str, Tensor], is_submitted: bool) -> None:
         self._verify_privacy()
-        self._private_store.save_tensors(binding.private_tensors, is_submitted)
-        self._private_history.record_save(binding.private_tensors.values())
+        self._private_store.save_tensors(tensors, is_submitted)
+        self._private_history.record_save(tensors.values())
 
 
 def build_update(

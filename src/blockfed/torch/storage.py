@@ -60,6 +60,7 @@ class PrivateStore:
         self.path = site_directory / PRIVATE_FILE_NAME
         # The module's values when it last agreed with the file, or before their first save.
         self._baseline: dict[str, torch.Tensor] = {}
+        self._interim: dict[str, torch.Tensor] = {}  # this process wrote them since `_baseline`
         self._initial_metadata: dict[str, str] = {}
         with self._lock_file():
             for abandoned in site_directory.glob(f".{self.path.stem}.*{TEMPORARY_SUFFIX}"):
@@ -91,29 +92,83 @@ class PrivateStore:
             return
         with self._lock_file():
             saved = self._read_tensors()
-            local_names = self._find_changes(tensors)
-            foreign_names = self._find_changes({n: saved[n] for n in tensors if n in saved})
-            if self._has_diverged(tensors, local_names):
-                self._load_tensors(self._baseline | saved, tensors)
-                return
-            parameters = _select_parameters(tensors).keys()
-            has_trained, has_other_trained = (
-                bool(local_names & parameters),
-                bool(foreign_names & parameters),
+            if self._has_interim_values(saved):
+                saved |= {name: self._baseline[name] for name in self._interim}
+                if not self._merge_tensors(tensors, saved, is_submitted):
+                    self._write_tensors(saved)  # the module has returned to those values
+            else:
+                self._merge_tensors(tensors, saved, is_submitted)
+            self._interim = {}
+
+    def save_interim_tensors(self, tensors: Tensors) -> bool:
+        """Write `tensors` in case of a crash, and return whether it did. It never changes them.
+
+        The next `save_tensors` has the same result as without this call, and resolves what this
+        one skips: another process's save, and values that are not finite.
+        """
+        with self._lock_file():
+            saved, names = self._read_tensors(), self._find_changes(tensors)
+            if self._has_interim_values(saved):
+                if not _list_changes(tensors, self._interim):
+                    return False
+            elif self._find_foreign_changes(tensors, saved) or not _has_trained(tensors, names):
+                return False
+            if self._list_diverged_names(tensors, names):
+                return False
+            values = {n: tensors[n] if n in names else self._baseline[n] for n in tensors}
+            written = self._write_tensors(saved | values)
+            self._interim = {name: written[name] for name in tensors}
+            self._baseline = self._interim | self._baseline
+            return True
+
+    def save_unverified_tensors(self, tensors: Tensors) -> None:
+        """Write values that may contain a temporary edit, or half a step, to a conflict file."""
+        if _has_trained(tensors, _list_changes(tensors, self._interim or self._baseline)):
+            logger.warning(
+                "the loop ended within a step or an edit, so %s keeps the last saved private "
+                "blocks; the module's values are in %s, so move that file there if they are valid",
+                self.path,
+                self._write_conflict_file(tensors),
             )
-            if has_trained and has_other_trained:
-                self._save_conflict(saved if is_submitted else tensors)
-            if not (has_trained or is_submitted) and any(x.requires_grad for x in tensors.values()):
-                local_names = set()  # this process has only evaluated
-            is_preferred = is_submitted if has_trained == has_other_trained else has_trained
-            if foreign_names and not (local_names and is_preferred):
-                self._load_tensors(self._baseline | saved, tensors)
-            elif local_names or (is_submitted and tensors.keys() - saved.keys()):
-                # An unchanged tensor keeps its saved dtype, which the module may have rounded.
-                names = local_names | foreign_names | (tensors.keys() - saved.keys())
-                values = saved | {name: tensors[name] for name in names}
-                save_tensors(self.path, values, self._build_metadata() | self._initial_metadata)
-                self._baseline = self._read_tensors()
+
+    def _merge_tensors(
+        self, tensors: Tensors, saved: dict[str, torch.Tensor], is_submitted: bool
+    ) -> bool:
+        """Return whether it has written `path`."""
+        local_names = self._find_changes(tensors)
+        foreign_names = self._find_foreign_changes(tensors, saved)
+        if diverged_names := self._list_diverged_names(tensors, local_names):
+            message = "private tensors %s are not finite; restoring the previous private blocks"
+            logger.warning(message, format_names(diverged_names))
+            self._load_tensors(self._baseline | saved, tensors)
+            return False
+        parameters = _select_parameters(tensors).keys()
+        has_trained = bool(local_names & parameters)
+        has_other_trained = bool(foreign_names & parameters)
+        if has_trained and has_other_trained:
+            logger.warning(
+                "two processes trained the private blocks in %s; the displaced values are in %s",
+                self.path,
+                self._write_conflict_file(saved if is_submitted else tensors),
+            )
+        if not (is_submitted or _has_trained(tensors, local_names)):
+            local_names = set()  # this process has only evaluated
+        is_preferred = is_submitted if has_trained == has_other_trained else has_trained
+        if foreign_names and not (local_names and is_preferred):
+            self._load_tensors(self._baseline | saved, tensors)
+        elif local_names or (is_submitted and tensors.keys() - saved.keys()):
+            # An unchanged tensor keeps its saved dtype, which the module may have rounded.
+            names = local_names | foreign_names | (tensors.keys() - saved.keys())
+            self._baseline = self._write_tensors(saved | {name: tensors[name] for name in names})
+            return True
+        return False
+
+    def _write_tensors(self, values: Tensors) -> dict[str, torch.Tensor]:
+        save_tensors(self.path, values, self._build_metadata() | self._initial_metadata)
+        return self._read_tensors()
+
+    def _has_interim_values(self, saved: Tensors) -> bool:
+        return bool(self._interim) and not _list_changes(self._interim, saved)
 
     def _load_tensors(self, sources: Tensors, tensors: Tensors) -> None:
         values = {name: value for name, value in sources.items() if name in tensors}
@@ -128,32 +183,22 @@ class PrivateStore:
         }
 
     def _find_changes(self, tensors: Tensors) -> set[str]:
-        return {
-            name
-            for name, tensor in tensors.items()
-            if name not in self._baseline or not _is_equal(tensor, self._baseline[name].to(tensor))
-        }
+        return _list_changes(tensors, self._baseline)
 
-    def _has_diverged(self, tensors: Tensors, changed_names: set[str]) -> bool:
-        if names := [
+    def _find_foreign_changes(self, tensors: Tensors, saved: Tensors) -> set[str]:
+        return self._find_changes({name: saved[name] for name in tensors if name in saved})
+
+    def _list_diverged_names(self, tensors: Tensors, changed_names: set[str]) -> list[str]:
+        return [
             name
             for name in changed_names & self._baseline.keys()
             if self._baseline[name].isfinite().all() and not tensors[name].isfinite().all()
-        ]:
-            logger.warning(
-                "private tensors %s are not finite; restoring the previous private blocks",
-                format_names(names),
-            )
-        return bool(names)
+        ]
 
-    def _save_conflict(self, tensors: Tensors) -> None:
+    def _write_conflict_file(self, tensors: Tensors) -> Path:
         path = self.path.with_stem(f"{self.path.stem}.conflict-{time.time_ns()}")
         save_tensors(path, tensors, self._build_metadata())
-        logger.warning(
-            "two processes trained the private blocks in %s; the displaced values are in %s",
-            self.path,
-            path,
-        )
+        return path
 
     def _preserve_checkpoint(self, tensors: Tensors, saved: Tensors, digest: str) -> None:
         """Values that resemble the file's are no new initialization, and may be further trained."""
@@ -191,6 +236,21 @@ class PrivateStore:
         with self.path.with_suffix(".lock").open("ab") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             yield
+
+
+def _list_changes(tensors: Tensors, references: Tensors) -> set[str]:
+    return {
+        name
+        for name, tensor in tensors.items()
+        if name not in references or not _is_equal(tensor, references[name].to(tensor))
+    }
+
+
+def _has_trained(tensors: Tensors, changed_names: set[str]) -> bool:
+    """Forward passes alone change buffers, so those count only if nothing else is trainable."""
+    if any(tensor.requires_grad for tensor in tensors.values()):
+        return not changed_names.isdisjoint(_select_parameters(tensors))
+    return bool(changed_names)
 
 
 def _select_parameters(tensors: Tensors) -> dict[str, torch.Tensor]:

@@ -1,0 +1,30 @@
+"""Reads a module that no longer matches the federation's model, in order to save its values.
+
+No update may use these tensors. See journal/bug-pruning-mask.md.
+"""
+
+from collections.abc import Collection, Mapping
+
+from torch import Tensor
+
+from blockfed.site.tensor_names import match_names
+from blockfed.torch.binding import ModelBinding, ModelMismatchError
+from blockfed.torch.naming import get_state_tensors
+
+PRUNED_SUFFIX = "_orig"  # `torch.nn.utils.prune` appends it to the unmasked parameter's name
+
+
+def find_bound_tensors(binding: ModelBinding, names: Collection[str]) -> dict[str, Tensor]:
+    """Return the module's current tensors for `names`, which the earlier `binding` has."""
+    state = get_state_tensors(binding.model)
+    matches = match_renamed_tensors(binding.schema.tensors, state)
+    if missing_names := set(names) - matches.keys():
+        raise ModelMismatchError(missing_names, (), ())
+    return {name: state[matches[name]] for name in names}
+
+
+def match_renamed_tensors(names: Collection[str], state: Mapping[str, object]) -> dict[str, str]:
+    """Like `match_names`, but it also finds a parameter that pruning has renamed."""
+    pruned = match_names([name + PRUNED_SUFFIX for name in names], state)
+    renamed = {name.removesuffix(PRUNED_SUFFIX): match for name, match in pruned.items()}
+    return renamed | match_names(names, state)
