@@ -14,7 +14,7 @@ from blockfed.model.schema import TensorKind
 from blockfed.protocol.mask_administration import MaskSite, ReleaseRules
 from blockfed.protocol.masks import EnvelopeHeader, MaskedSection, SealRequest
 from blockfed.security.envelopes import build_envelope, get_public_key
-from blockfed.server.masks.rules import Seal, build_seal
+from blockfed.server.masks.rules import Roster, Seal, build_seal
 from blockfed.server.masks.seeds import SeedDecryptor
 from blockfed.site.policy import SitePolicy
 
@@ -61,7 +61,9 @@ def is_sum_released(weights: list[float]) -> bool:
         )
         envelopes.append(build_envelope(header, secrets.token_bytes(SEED_BYTES), key))
     request = SealRequest(round_number=1, envelopes=tuple(envelopes), sections=(SECTION.id,))
-    return bool(build_seal(request, ReleaseRules(), roster, Seal(), decryptor).reply.released)
+    return bool(
+        build_seal(request, ReleaseRules(), Roster(roster), Seal(), decryptor).reply.released
+    )
 
 
 def main() -> None:

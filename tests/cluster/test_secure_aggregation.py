@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import secrets
-import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
@@ -25,7 +24,6 @@ from blockfed.protocol.sites import GET_MASKING_PARAMETERS, SUBMIT_UPDATE
 from blockfed.security.envelopes import build_envelope, read_signing_key
 from blockfed.site import diagnosis, masking
 from blockfed.site.delivery import UpdateDelivery
-from blockfed.site.outbox import Outbox
 from blockfed.site.upload import UpdateSender
 from blockfed.testing import LocalCluster
 from blockfed.transport.leader import LeaderClient
@@ -235,28 +233,37 @@ def register_site(masked, weight_limit):
         administrator.add_sites([site], TIMEOUT)
 
 
-@pytest.mark.parametrize("is_paused", [True, False], ids=["paused", "long"])
-def test_paused_round_accepts_updates_after_a_registration(unshared_federation, caplog, is_paused):
+def test_round_accepts_updates_from_before_and_after_a_registration(unshared_federation):
     masked = unshared_federation
-    base = masked.fetch_version()
-    if is_paused:
-        masked.cluster.operator.pause_rounds(TIMEOUT)
-    masked.cluster.operator.change_settings(
-        {"rounds.duration_seconds": 30 if is_paused else 3600}, TIMEOUT
-    )
+    base, counts = masked.fetch_version(), dict.fromkeys(BLOCKS, 100)
     masked.submit_update(0)
-    register_site(masked, 2 * masked.parameters.weight_limit)
+    stored = store_unsent_update(masked.directories[1], base, add_noise(base, 1), counts)
 
-    for index in (1, 2):
-        masked.submit_update(index)
-    assert "waits for the next round" not in caplog.text
-    # Its caller could not mask it again, so it has the scale that the next round accepts.
-    submission = masked.clients[3].start_update(base, add_noise(base, 3), {"fusion": 100})
+    register_site(masked, 100 * masked.parameters.weight_limit)
 
-    assert "waits for the next round" in caplog.text
+    assert masked.submit_update(1).update_id == stored.update_id
+    masked.clients[2].start_update(base, add_noise(base, 2), counts).wait_until_accepted(TIMEOUT)
     assert masked.close_round() == [None, None]
     assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in range(3)])
-    submission.wait_until_accepted(TIMEOUT)
+
+
+def test_stored_update_with_an_old_capacity_is_refused_and_can_be_repeated(unshared_federation):
+    masked, directory = unshared_federation, unshared_federation.directories[0]
+    base = masked.fetch_version()
+    store_unsent_update(directory, base, add_noise(base, 0), dict.fromkeys(BLOCKS, 100))
+    masked.cluster.operator.pause_rounds(TIMEOUT)
+    masked.cluster.operator.set_weight_capacity(2**23, TIMEOUT)
+
+    with (
+        resume_update(directory) as (_, submission),
+        pytest.raises(UpdateRefusedError, match="weight_capacity"),
+    ):
+        submission.wait_until_accepted(TIMEOUT)
+
+    for index in range(3):
+        masked.submit_update(index)
+    assert masked.close_round() == [None, None]
+    assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in range(3)])
 
 
 @contextmanager
@@ -276,192 +283,6 @@ def resume_update(directory):
         yield client, *submissions
 
 
-@pytest.mark.parametrize("is_counted_in_pause", [False, True])
-def test_update_with_the_scale_of_a_paused_round_counts_once_after_its_process_ends(
-    unshared_federation, is_counted_in_pause
-):
-    masked, directory = unshared_federation, unshared_federation.directories[3]
-    base = masked.fetch_version()
-    masked.cluster.operator.pause_rounds(TIMEOUT)
-    masked.submit_update(0)
-    register_site(masked, 2 * masked.parameters.weight_limit)
-    with mock.patch.object(UpdateSender, "wait_until_accepted", side_effect=OSError("no link")):
-        with pytest.raises(OSError, match="no link"):
-            masked.submit_update(3)
-        masked.clients[3].close(persist=False)
-    if not is_counted_in_pause:
-        masked.close_round()
-        masked.submit_update(0, tensors=add_noise(base, 0))
-
-    with resume_update(directory) as (client, submission):
-        submission.wait_until_accepted(TIMEOUT)
-        retry = client.submit_update(
-            client.reopen_version(base.id), add_noise(base, 3), dict.fromkeys(BLOCKS, 100)
-        )
-        masked.submit_update(1)
-
-        assert masked.close_round() == [None, None]
-        assert retry.wait(TIMEOUT) == submission.wait(TIMEOUT)
-    tensor_sets = [add_noise(base, index) for index in (0, 1, 3)]
-    assert_is_mean(masked.fetch_version(), "fusion.weight", tensor_sets)
-    assert not [*directory.glob("outbox/*.json"), *directory.glob("fallback-outbox/[!.]*")]
-
-
-def store_update_that_misses_its_round(masked):
-    """Leave site 3's update with an old scale, and its fallback, on disk. Returns their base."""
-    base = masked.fetch_version()
-    masked.cluster.operator.pause_rounds(TIMEOUT)
-    masked.submit_update(0)
-    register_site(masked, 2 * masked.parameters.weight_limit)
-    with mock.patch.object(UpdateSender, "wait_until_accepted", side_effect=OSError("no link")):
-        with pytest.raises(OSError, match="no link"):
-            masked.submit_update(3)
-        masked.clients[3].close(persist=False)
-    masked.close_round()
-    return base
-
-
-def test_update_can_be_submitted_again_after_the_loss_of_its_fallback(unshared_federation):
-    masked, directory = unshared_federation, unshared_federation.directories[3]
-    base = store_update_that_misses_its_round(masked)
-    shutil.rmtree(directory / "fallback-outbox")
-
-    with resume_update(directory) as (client, submission):
-        with pytest.raises(UpdateRefusedError, match="invalid_envelope"):
-            submission.wait(TIMEOUT)
-        arguments = client.reopen_version(base.id), add_noise(base, 3), dict.fromkeys(BLOCKS, 100)
-        retry = client.submit_update(*arguments, timeout=TIMEOUT)
-        number = masked.cluster.close_round(TIMEOUT)
-
-        assert retry.wait(TIMEOUT).version_number == number
-
-
-def test_stopped_client_gets_the_outcome_of_a_fallback_that_another_one_sent(unshared_federation):
-    masked, directory = unshared_federation, unshared_federation.directories[3]
-    store_update_that_misses_its_round(masked)
-    is_committed = threading.Event()
-
-    async def wait_until_committed(*_):
-        await asyncio.to_thread(is_committed.wait, TIMEOUT)
-
-    with (
-        mock.patch.object(UpdateDelivery, "_wait_for_lower_bases", wait_until_committed),
-        Client(directory) as stopped_client,
-    ):
-        (stopped_submission,) = stopped_client.pending_submissions
-        with resume_update(directory) as (_, submission):
-            submission.wait_until_accepted(TIMEOUT)
-            number = masked.cluster.close_round(TIMEOUT)
-            outcome = submission.wait(TIMEOUT)
-        is_committed.set()
-
-        assert stopped_submission.wait(TIMEOUT) == outcome
-    (member,) = masked.cluster.operator.get_record(number, TIMEOUT).ledger.updates
-    assert stopped_submission.update_id == submission.update_id == member.update_id
-
-
-def test_retry_that_overlaps_the_promotion_of_its_fallback_counts_once(unshared_federation):
-    masked, directory = unshared_federation, unshared_federation.directories[3]
-    base = store_update_that_misses_its_round(masked)
-    is_encoded = asyncio.Event()
-
-    async def wait_until_encoded(*_):
-        await is_encoded.wait()
-
-    async def promote_fallback(delivery, **_):
-        """Runs once the retry's draft has the ID of the first masking."""
-        is_encoded.set()
-        for update in list(delivery.pending_updates.values()):
-            await update.wait_until_accepted()
-
-    with (
-        mock.patch.object(UpdateDelivery, "_wait_for_lower_bases", wait_until_encoded),
-        Client(directory) as client,
-        mock.patch.object(UpdateDelivery, "resume_updates", promote_fallback),
-    ):
-        arguments = client.reopen_version(base.id), add_noise(base, 3), dict.fromkeys(BLOCKS, 100)
-        retry = client.submit_update(*arguments, timeout=TIMEOUT)
-        number = masked.cluster.close_round(TIMEOUT)
-
-        assert retry.wait(TIMEOUT).version_number == number
-    (member,) = masked.cluster.operator.get_record(number, TIMEOUT).ledger.updates
-    assert member.update_id == retry.update_id
-
-
-def test_refused_update_can_be_submitted_after_its_scale_has_returned(unshared_federation):
-    masked = unshared_federation
-    base, client = masked.fetch_version(), masked.clients[0]
-    arguments = base, add_noise(base, 0), dict.fromkeys(BLOCKS, 100)
-    is_changed = threading.Event()
-
-    async def wait_until_changed(*_):
-        await asyncio.to_thread(is_changed.wait, TIMEOUT)
-
-    register_site(masked, 1)
-    with mock.patch.object(UpdateDelivery, "_wait_for_lower_bases", wait_until_changed):
-        submission = client.start_update(*arguments, timeout=TIMEOUT)
-        register_site(masked, 100 * masked.parameters.weight_limit)
-        is_changed.set()
-        with pytest.raises(UpdateRefusedError, match="invalid_envelope"):
-            submission.wait(TIMEOUT)
-    register_site(masked, 1)
-
-    retry = client.submit_update(*arguments, timeout=TIMEOUT)
-
-    assert client.submit_update(*arguments, timeout=TIMEOUT).update_id == retry.update_id
-    assert masked.cluster.close_round(TIMEOUT) == retry.wait(TIMEOUT).version_number
-
-
-def test_running_upload_is_masked_again_once_its_round_has_another_scale(unshared_federation):
-    masked = unshared_federation
-    masked.cluster.operator.pause_rounds(TIMEOUT)
-    has_started, may_continue = threading.Event(), threading.Event()
-
-    def delay_upload(*_):
-        has_started.set()
-        may_continue.wait(TIMEOUT)
-
-    with ThreadPoolExecutor(1) as executor:
-        future = executor.submit(masked.submit_update, 3, on_progress=delay_upload)
-        assert has_started.wait(TIMEOUT)
-        register_site(masked, 2 * masked.parameters.weight_limit)
-        base = masked.fetch_version()
-        for index in range(2):
-            masked.submit_update(index)
-        may_continue.set()
-        future.result()
-
-    assert masked.close_round() == [None, None]
-    assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in (0, 1, 3)])
-
-
-def test_promotion_keeps_an_already_promoted_mask(unshared_federation):
-    masked, directory = unshared_federation, unshared_federation.directories[3]
-    store_update_that_misses_its_round(masked)
-    outbox = Outbox(directory / "outbox")
-    (entry,) = outbox.load_entries()
-    fallback_directory = directory / "fallback-outbox"
-    promoted = outbox.promote_fallback(entry)
-    # A concurrent retry stores a fallback with another mask: here, that of the refused update.
-    for path in directory.glob(f"outbox/{entry.declaration.update_id}.*"):
-        shutil.copy(path, fallback_directory)
-
-    assert outbox.promote_fallback(entry).record == promoted.record
-
-
-def test_member_of_the_open_round_is_not_offered_its_old_scale(unshared_federation):
-    masked = unshared_federation
-    masked.cluster.operator.pause_rounds(TIMEOUT)
-    masked.submit_update(0)
-    register_site(masked, 2 * masked.parameters.weight_limit)
-
-    def fetch_parameters(index):
-        with RawSite(masked.directories[index]) as site:
-            return site.run_coroutine(site._leader.call(GET_MASKING_PARAMETERS, Empty()), TIMEOUT)
-
-    assert [fetch_parameters(index).may_use_round_capacity for index in (0, 1)] == [False, True]
-
-
 def store_unsent_update(directory, *arguments):
     with (
         mock.patch.object(UpdateSender, "wait_until_accepted", side_effect=OSError),
@@ -470,15 +291,6 @@ def store_unsent_update(directory, *arguments):
         submission = client.start_update(*arguments, timeout=TIMEOUT)
         client.close(persist=False)
     return submission
-
-
-def test_retry_of_a_stored_update_masks_again_after_a_registration(unshared_federation):
-    masked, directory = unshared_federation, unshared_federation.directories[0]
-    base, counts = masked.fetch_version(), dict.fromkeys(BLOCKS, 100)
-    first = store_unsent_update(directory, base, add_noise(base, 0), counts)
-    register_site(masked, 2 * masked.parameters.weight_limit)
-
-    assert masked.submit_update(0).update_id != first.update_id
 
 
 def test_wide_update_is_refused_and_removed_below_feature_level_3(unshared_federation, monkeypatch):
@@ -521,27 +333,6 @@ def test_site_check_counts_wide_chunks(masked, monkeypatch):
 
     blocks = layout.get_permitted_blocks(["xray"])
     assert sizes == [2 * layout.compute_transfer_size(blocks, Encoding.MASKED)]
-
-
-def test_submit_update_masks_again_after_a_registration(unshared_federation, monkeypatch):
-    masked, capacities = unshared_federation, []
-
-    async def register_after_fetch(*arguments):
-        parameters = await masking.fetch_masking_parameters(*arguments)
-        if not capacities:
-            await asyncio.to_thread(register_site, masked, 10_000)
-        capacities.append(parameters.weight_capacity)
-        return parameters
-
-    monkeypatch.setattr("blockfed.site.site.fetch_masking_parameters", register_after_fetch)
-    base = masked.fetch_version()
-
-    for index in range(3):
-        masked.submit_update(index)
-
-    assert masked.close_round() == [None, None]
-    assert capacities[0] < capacities[-1]
-    assert_is_mean(masked.fetch_version(), "fusion.weight", [add_noise(base, i) for i in range(3)])
 
 
 def test_operator_cannot_lower_the_minimum_of_the_mask_service(masked):

@@ -1,5 +1,6 @@
 """Schedules with secure aggregation, and the checks of what its servers can see."""
 
+import asyncio
 import contextlib
 import random
 from collections import Counter
@@ -9,9 +10,11 @@ import numpy as np
 
 from blockfed.model.config import EncodingConfig
 from blockfed.protocol import masks, sites, workers
+from blockfed.protocol.mask_administration import MaskSite
 from blockfed.server.coordinator.state import BATCH_PREFIX, BatchRecord
 from blockfed.server.masks.rules import Seal
-from blockfed.server.masks.store import SEAL_KEY, SealReference
+from blockfed.server.masks.store import SEAL_KEY, SITE_PREFIX, SealReference
+from blockfed.server.metadata.store import StoreUnavailableError
 from blockfed.testing.history import events
 from tests.deterministic import faults, schedule
 from tests.deterministic.combined import force_mechanisms
@@ -113,6 +116,53 @@ def _lose_sealed_accumulators(simulation, loss_count):
     simulation.cluster.fabric.step_observers.append(observe_step)
 
 
+def get_mask_site(simulation, name):
+    return MaskSite.decode(simulation.cluster.mask_consensus.values[SITE_PREFIX + name])
+
+
+async def _lower_example_counts(simulation, name):
+    """Return a limit below the site's masked updates, which does not clamp its later ones."""
+    programs = [site for site in simulation.workload.sites if site.name == name]
+    updates = [update for site in programs for update in site.updates]
+    counts = [count for update in updates for count in update.event.example_counts.values()]
+    limit = max(min(counts, default=10) - 1, 1)
+    for site in programs:
+        site.max_example_count = limit = min(limit, site.max_example_count)
+    await simulation.wait_until(
+        lambda: all(u.declaration or u.outcome for u in updates), "the updates are masked"
+    )
+    return limit
+
+
+async def _change_roster_randomly(simulation, counts):
+    """Register sites that would need a larger weight capacity, and lower weight limits."""
+    scheduler = simulation.scheduler
+
+    async def add_site(node, site, kind):
+        with contextlib.suppress(StoreUnavailableError):
+            await node.service.store.change_roster([site], [])
+            counts[kind] += 1
+
+    await simulation.wait_until(  # the checker's tolerance is for the capacity of the probe's sites
+        lambda: any(u.declaration for site in simulation.workload.sites for u in site.updates),
+        "the first masked update fixes the capacity",
+    )
+    while scheduler.now < schedule.FAULT_SECONDS:
+        await asyncio.sleep(scheduler.draw_seconds(0.2, 4))
+        if scheduler.draw_chance(0.3):
+            limit = 2 ** scheduler.random.randint(10, 20)
+            site = MaskSite(name=f"new-{limit}", signing_key=f"{limit:064x}", weight_limit=limit)
+            kind = "registrations"
+        else:
+            name = scheduler.random.choice(simulation.cluster.probe.site_names)
+            limit = await _lower_example_counts(simulation, name)
+            site = get_mask_site(simulation, name).replace(weight_limit=limit)
+            kind = "lowered_limits"
+        if nodes := [n for n in simulation.cluster.mask_nodes if n.is_running and n.service]:
+            node = scheduler.random.choice(nodes)
+            node.loop.create_task(add_site(node, site, kind))
+
+
 def run_masked_schedule(seed):
     """Odd seeds also force delegated chunks and compaction."""
     generator, auditors = random.Random(seed), []
@@ -127,7 +177,10 @@ def run_masked_schedule(seed):
         auditors.append(MaskAuditor(simulation))
         if generator.random() < 0.5:
             _lose_sealed_accumulators(simulation, generator.randint(1, 3))
-        await schedule.inject_random_faults(simulation)
+        await asyncio.gather(
+            schedule.inject_random_faults(simulation),
+            _change_roster_randomly(simulation, auditors[0].counts),
+        )
         auditors[0].check_hold_reasons()
 
     with force_mechanisms(config, True) if seed % 2 else contextlib.nullcontext({}) as mocks:

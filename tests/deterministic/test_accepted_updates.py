@@ -9,6 +9,7 @@ from blockfed.protocol import control, membership, operators, persistence, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.schedule import MIN_EXTENSION_SECONDS
+from tests.deterministic.masked import get_mask_site
 from tests.deterministic.test_masked_rounds import LARGE_SITE, SITES, change_roster
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
 from tests.deterministic.test_persistence import (
@@ -67,7 +68,12 @@ def index_weights(updates):
 @pytest.mark.parametrize("has_failover", [False, True])
 @pytest.mark.parametrize(
     ("change", "is_masked"),
-    [*((name, False) for name in SITE_CHANGES), ("multiplier", True), ("roster", True)],
+    [
+        *((name, False) for name in SITE_CHANGES),
+        ("multiplier", True),
+        ("roster", True),
+        ("weight_limit", True),
+    ],
 )
 def test_later_change_does_not_apply_to_a_voided_update(change, is_masked, has_failover):
     async def scenario(simulation):
@@ -76,6 +82,9 @@ def test_later_change_does_not_apply_to_a_voided_update(change, is_masked, has_f
         expected = index_weights(get_context(simulation).state_store.round.updates.values())
         if change == "roster":
             await change_roster(simulation, [LARGE_SITE])
+        elif change == "weight_limit":
+            site = get_mask_site(simulation, "site-0")
+            await change_roster(simulation, [site.replace(weight_limit=5)])
         else:
             await change_site(simulation, **SITE_CHANGES[change])
 
@@ -133,12 +142,24 @@ def test_round_with_an_offline_voided_site_ends_despite_repeated_mask_outages():
     run_until_checked(scenario, is_masked=True)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a round has one scale, and no server can mask again"
-)
-def test_voided_update_with_the_old_scale_counts_in_a_later_round():
-    outcomes = []
+@pytest.mark.parametrize("pause_seconds", [9, 10, 11, 12, 13])
+def test_mask_service_pause_does_not_refuse_persisted_updates(pause_seconds):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        await exit_sites(simulation)
+        await change_roster(simulation, [LARGE_SITE])
+        await void_round(simulation)
+        for node in simulation.cluster.mask_nodes:
+            simulation.injector.pause_node(node, pause_seconds)
+        await set_paused(simulation, False)
 
+        records = [await wait_for_record(simulation, number + index) for index in range(3)]
+        assert {site for record in records for site in record.ledger.updates_by_site} == SITES
+
+    run_until_checked(scenario, is_masked=True)
+
+
+def test_voided_update_counts_in_a_later_round_after_a_registration():
     async def scenario(simulation):
         number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
         update = site.updates[-1]
@@ -151,10 +172,9 @@ def test_voided_update_with_the_old_scale_counts_in_a_later_round():
         await set_paused(simulation, False)
 
         await simulation.wait_until(lambda: update.outcome, "the update has an outcome")
-        outcomes.append(update.outcome)
+        assert update.is_committed
 
     run_until_checked(scenario, is_masked=True)
-    assert outcomes[0].refusal_reason is None
 
 
 def test_voided_update_keeps_its_acceptance_in_a_later_round():

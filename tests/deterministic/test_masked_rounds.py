@@ -34,9 +34,17 @@ from tests.deterministic.test_operator_commands import (
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 
 MIN_SCHEDULE_COUNT, MAX_SCHEDULE_COUNT = 16, 80
-REQUIRED_EVENTS = {"released_sets", "resent_members", "lost_members", "partial_sums", "compactions"}
+REQUIRED_EVENTS = {
+    "released_sets",
+    "resent_members",
+    "lost_members",
+    "partial_sums",
+    "compactions",
+    "registrations",
+    "lowered_limits",
+}
 SITES = {"site-0", "site-1", "site-2", "site-3"}
-LARGE_SITE = MaskSite(name="large", signing_key="0" * 64, weight_limit=1024)
+LARGE_SITE = MaskSite(name="large", signing_key="0" * 64, weight_limit=1 << 20)
 LAST_SITE_BLOCKS = ("trunk", "encoder.text")
 
 run_with_history = functools.partial(run_scenario, is_masked=True)
@@ -525,7 +533,7 @@ def test_site_that_leaves_the_roster_is_refused_before_the_seal():
     run_without_history(scenario)
 
 
-def test_new_capacity_does_not_refuse_a_round_whose_updates_all_have_the_old_one():
+def test_registration_does_not_refuse_the_accepted_updates():
     async def scenario(simulation):
         number = await pause_complete_round(simulation)
 
@@ -538,7 +546,7 @@ def test_new_capacity_does_not_refuse_a_round_whose_updates_all_have_the_old_one
     run_without_history(scenario)
 
 
-def test_update_with_a_new_capacity_waits_for_the_next_round():
+def test_updates_from_before_and_after_a_registration_share_a_round():
     async def scenario(simulation):
         number, site = await pause_complete_round(simulation), simulation.workload.sites[3]
         other_nodes = [other.node for other in simulation.workload.sites[:3]]
@@ -557,18 +565,13 @@ def test_update_with_a_new_capacity_waits_for_the_next_round():
         await set_paused(simulation, False)
 
         record = await wait_for_record(simulation, number + 1)
-        assert record.ledger.updates_by_site.keys() == {site.name}
-        record = await wait_for_record(simulation, number + 2)
         assert record.ledger.updates_by_site["site-0"].base_version == number
         assert (record.ledger.updates_by_site.keys(), get_hold_reasons(record)) == (SITES, {})
 
     run_with_history(scenario)
 
 
-def run_update_with_the_old_capacity():
-    """Return the outcome of an update that is masked before a registration and misses its round."""
-    outcomes = []
-
+def test_registration_does_not_refuse_an_update_that_is_not_accepted_yet():
     async def scenario(simulation):
         await pause_complete_round(simulation)
         delayed = asyncio.get_running_loop().create_future()
@@ -586,18 +589,6 @@ def run_update_with_the_old_capacity():
         await change_roster(simulation, [LARGE_SITE])
 
         await simulation.wait_until(lambda: update.outcome, "the update has an outcome")
-        outcomes.append(update.outcome)
+        assert update.is_committed
 
     run_without_history(scenario)
-    return outcomes[0]
-
-
-def test_update_with_the_old_capacity_is_refused_if_it_misses_its_round():
-    assert run_update_with_the_old_capacity().refusal_reason == "invalid_envelope"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a round has one scale, and no server can mask again"
-)
-def test_registration_does_not_refuse_an_update_that_is_not_accepted_yet():
-    assert run_update_with_the_old_capacity().refusal_reason is None

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 from dataclasses import dataclass
 from functools import partial
 from unittest import mock
@@ -90,6 +91,7 @@ class SiteProgram:
     def __init__(self, workload, node_name, site_name):
         self.updates = []
         self.name = site_name
+        self.max_example_count = math.inf
         self._workload = workload
         self._scheduler = workload.scheduler
         self._probe = workload.cluster.probe
@@ -155,7 +157,7 @@ class SiteProgram:
             blocks.remove(self._scheduler.random.choice(blocks))
         site_index, config = self._probe.site_names.index(self.name), self._workload.cluster.config
         example_count = 10 + 7 * site_index if site_index else config.first_site_example_count
-        example_count += base.number
+        example_count = min(example_count + base.number, self.max_example_count)
         event = self._workload.record(
             events.Submit,
             self.name,

@@ -7,7 +7,6 @@ import pytest
 
 from blockfed import Client, UpdateRefusedError
 from blockfed.codec.masked import mask_values
-from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol import masks
 from tests.deterministic.masked import MaskAuditor
 from tests.deterministic.test_masked_rounds import (
@@ -60,20 +59,6 @@ def test_other_members_count_although_a_sealed_update_is_lost():
     run_with_history(scenario)
 
     assert "trunk" not in hold_reasons
-
-
-def test_accepted_update_counts_after_its_weight_limit_is_lowered(tmp_path):
-    with create_cluster(tmp_path) as cluster:
-        for index in range(4):
-            with Client(cluster.enroll_site(f"site-{index}", weight_limit=1000)) as client:
-                base = client.fetch_version(timeout=TIMEOUT)
-                tensors = {"weight": np.full(100, 0.01, np.float32)}
-                client.submit_update(base, tensors, {"trunk": 200}, timeout=TIMEOUT)
-        with MaskAdministrator(cluster.mask_service_directory) as administrator:
-            administrator.add_sites([administrator.list_sites()[0].replace(weight_limit=150)])
-        record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
-
-    assert len(record.ledger.updates) == 4
 
 
 def test_other_members_count_beside_a_wrong_mask(tmp_path, monkeypatch):

@@ -234,6 +234,37 @@ def test_removing_a_site_does_not_reset_its_base(service, number):
     assert "was sealed with base 5" in service.check_envelope(envelope)
 
 
+def set_weight_limit(service, name, limit):
+    key = get_public_key(service.signing_keys[name])
+    site = MaskSite(name=name, signing_key=key, weight_limit=limit)
+    service.administrator.add_sites([site], TIMEOUT)
+
+
+def test_lowered_limit_spares_the_bases_below_the_next_sealed_round(service):
+    number = [next(service.round_numbers) for _ in range(2)][-1]
+    names = service.register_sites(3)
+    for limit in (5, 2):  # each envelope has the weight 10
+        set_weight_limit(service, names[0], limit)
+
+    for offset in range(2):
+        envelopes = [service.build_envelope(n, base_number=number - 2 + offset) for n in names]
+        assert service.seal_round(number + offset, envelopes).released == (PARAMETERS.id,)
+        later_envelope = service.build_envelope(names[0], base_number=number)
+        assert "above its limit of 2" in service.check_envelope(later_envelope)
+    next(service.round_numbers)
+
+
+def test_removal_ends_the_previous_limit(service):
+    (name,) = service.register_sites(1)
+    set_weight_limit(service, name, 5)
+    assert service.check_envelope(service.build_envelope(name)) is None
+
+    service.administrator.remove_site(name, TIMEOUT)
+    set_weight_limit(service, name, 5)
+
+    assert "above its limit of 5" in service.check_envelope(service.build_envelope(name))
+
+
 def test_the_roster_has_one_key_for_each_name(service):
     first, second = service.register_sites(2)
     key = get_public_key(service.signing_keys[first])

@@ -52,6 +52,7 @@ COMMANDS = {
     "round close": "rounds:close_round",
     "round pause": "rounds:pause_rounds",
     "round resume": "rounds:resume_rounds",
+    "round set-capacity": "rounds:set_weight_capacity",
     "config show": "settings:show_config",
     "config set": "settings:set_config",
     "model extend": "model:extend_model",

@@ -1,5 +1,9 @@
 """Commands that control the open round."""
 
+from typing import Annotated
+
+import typer
+
 from blockfed.cli.options import (
     COMMIT_TIMEOUT_SECONDS,
     DEFAULT_DIRECTORY,
@@ -7,6 +11,7 @@ from blockfed.cli.options import (
     DirectoryOption,
     JsonOption,
     TimeoutOption,
+    parse_positive_number,
 )
 from blockfed.cli.output import (
     print_result,
@@ -44,3 +49,21 @@ def resume_rounds(
     with Operator(directory) as operator:
         operator.resume_rounds(timeout)
     print("Rounds close on their deadlines.")
+
+
+def set_weight_capacity(
+    weight_capacity: Annotated[
+        float,
+        typer.Argument(
+            parser=parse_positive_number,
+            metavar="NUMBER",
+            help="At least the total of the mask service's weight limits.",
+        ),
+    ],
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Change the scale of masked updates, in a paused round without a pending update."""
+    with Operator(directory) as operator:
+        operator.set_weight_capacity(weight_capacity, timeout)
+    print(f"The weight capacity is {weight_capacity:.15g}. Run `blockfed round resume`.")

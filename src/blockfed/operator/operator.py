@@ -36,6 +36,8 @@ from blockfed.protocol.control import (
     SET_PAUSED,
     SET_PINNED,
     SET_VERSION_NAME,
+    SET_WEIGHT_CAPACITY,
+    CapacityChange,
     NamingRequest,
     PauseRequest,
     PinRequest,
@@ -171,6 +173,11 @@ class Operator(OperatorSession):
     def resume_rounds(self, timeout: float | None = None) -> None:
         """End a pause. An overdue round then closes."""
         self.call(SET_PAUSED, PauseRequest(is_paused=False), timeout)
+
+    def set_weight_capacity(self, weight_capacity: float, timeout: float | None = None) -> None:
+        """Change the scale of masked updates. It needs a pause, and no pending update."""
+        change = CapacityChange.model_construct(weight_capacity=weight_capacity)
+        self.call(SET_WEIGHT_CAPACITY, change, timeout)
 
     def close_round(self, timeout: float | None = None) -> int:
         """Close the open round now, and return its version's number once it is committed."""

@@ -8,15 +8,20 @@ from blockfed.model.config import Settings
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Count, Digest, Record
+from blockfed.model.record import Count, Digest, PositiveNumber, Record
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import Label
 
 MAX_ITEMS_PER_CHECK = 64
+MAX_WEIGHT_CAPACITY = 2**54  # that of the largest roster with the largest weight limits
 
 
 class PauseRequest(Record):
     is_paused: bool
+
+
+class CapacityChange(Record):
+    weight_capacity: Annotated[PositiveNumber, Field(le=MAX_WEIGHT_CAPACITY)]
 
 
 class PinRequest(Record):
@@ -59,6 +64,7 @@ _OPERATORS = {Role.OPERATOR}
 
 # Served by the coordinator.
 SET_PAUSED = Call("/v1/operator/pause", _OPERATORS, PauseRequest, Empty)
+SET_WEIGHT_CAPACITY = Call("/v1/operator/capacity", _OPERATORS, CapacityChange, Empty)
 SET_PINNED = Call("/v1/operator/pin", _OPERATORS, PinRequest, Empty)
 SET_VERSION_NAME = Call("/v1/operator/name", _OPERATORS, NamingRequest, Empty)
 CHANGE_SETTINGS = Call("/v1/operator/settings", _OPERATORS, SettingsChange, Settings)

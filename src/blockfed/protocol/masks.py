@@ -130,7 +130,11 @@ class MaskLimits(Record):
     min_contributors: int
     max_weight_share: float
     weight_limits: dict[str, float]  # by registered site
-    weight_capacity: float  # a power of two, at least the sum of `weight_limits`
+    weight_capacity: float  # that suffices for this roster; the leader fixes the federation's
+
+    @property
+    def total_weight_limit(self) -> float:
+        return sum(self.weight_limits.values())
 
 
 class Envelopes(Record):

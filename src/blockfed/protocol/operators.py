@@ -57,6 +57,7 @@ class ClusterStatus(Record):
     replicas: dict[str, ReplicaStatus | None]  # None: no answer
     lost_workers: dict[str, LostWorker] = {}  # by node name
     mask_nodes: dict[str, str | None] = {}  # by name: an error code, or None if it is available
+    weight_capacity: float | None = None  # with secure aggregation, from the first masked update
     alerts: tuple[str, ...]
     alerts_by_topic: dict[str, list[str]] = {}  # the same alerts
     feature_level: int

@@ -16,12 +16,15 @@ from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
 from blockfed.server.coordinator.settings import apply_change
 from blockfed.server.coordinator.state import (
+    CAPACITY_COMMAND,
     EXTEND_COMMAND,
     RENEWAL_COMMAND,
     SITE_PREFIX,
     STATE_KEY,
+    WEIGHT_CAPACITY_KEY,
     ClusterState,
 )
+from blockfed.server.coordinator.weight_capacity import WeightCapacity
 
 # These apply even from a ledger above the restored version.
 REVOKING_COMMANDS = frozenset({RENEWAL_COMMAND, "site revoke", "node revoke", "revocations repeat"})
@@ -41,6 +44,7 @@ class ActionReplay:
         self.state = ClusterState.decode(snapshot.values[STATE_KEY])
         site_values = (v for key, v in snapshot.values.items() if key.startswith(SITE_PREFIX))
         self.sites = {site.name: site for site in map(SiteRecord.decode, site_values)}
+        self.changed_values: dict[str, str] = {}  # by other key in etcd
         self._layout = layout
         self._seen_actions = {action.encode() for action in snapshot.actions}
 
@@ -105,6 +109,9 @@ class ActionReplay:
             state = state.replace(announcement=state.announcement.replace(replicas=replicas))
         elif command in ("restore", "version accept-loss"):
             state = state.mark_lost_versions(arguments["highest_number"])
+        elif command == CAPACITY_COMMAND:
+            capacity = WeightCapacity(value=arguments["weight_capacity"])
+            self.changed_values[WEIGHT_CAPACITY_KEY] = capacity.model_dump_json()
         elif command == FEATURE_LEVEL_COMMAND:
             state = state.replace(feature_level=max(state.feature_level, arguments["level"]))
         else:

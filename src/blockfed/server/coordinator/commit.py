@@ -33,7 +33,6 @@ async def finalize_round(
     step_encoding = context.state_store.encodings.select_step_encoding(feature_level)
     stamp, unmasking = context.issue_stamp(), None
     if sealed.round.is_sealed and (config := context.federation.secure_aggregation):
-        # The check before the seal has found the same capacity in every envelope.
         capacity = next(iter(sealed.round.envelopes.values())).header.weight_capacity
         scales = compute_scales(config, capacity)
         unmasking = Unmasking(round_number=sealed.round.number, scales=scales)

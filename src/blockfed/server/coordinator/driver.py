@@ -182,9 +182,7 @@ class Driver:
         context.dissolve_groups(
             group
             for group in context.uploads.list_groups()
-            if group.is_stalled(now, timeout)
-            or group.has_mixed_scales
-            or (is_closing and not group.is_complete)
+            if group.is_stalled(now, timeout) or (is_closing and not group.is_complete)
         )
 
     def _seal_round(self) -> SealedRound:

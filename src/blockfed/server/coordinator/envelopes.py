@@ -1,7 +1,5 @@
 """The checks of a masked update's declaration that need no mask service. Pure."""
 
-from collections.abc import Mapping
-
 from blockfed.codec.masked import compute_scale
 from blockfed.model.codec import Encoding
 from blockfed.model.config import SecureAggregationConfig
@@ -20,25 +18,17 @@ def compute_scales(config: SecureAggregationConfig, capacity: float) -> dict[Ten
     }
 
 
-def find_capacity_faults(
-    capacities: Mapping[str, float], current_capacity: float
-) -> dict[str, str]:
-    """Return, by site, the faults of the updates whose scales differ from the current ones."""
-    return {
-        site: f"{CAPACITY_FAULT_PREFIX} {capacity:g}, but the mask service's roster has "
-        f"changed it to {current_capacity:g}; submit the update again"
-        for site, capacity in capacities.items()
-        if capacity != current_capacity
-    }
-
-
 def check_masking(
     config: SecureAggregationConfig | None,
     layout: Layout,
     site: SiteRecord,
     declaration: Declaration,
+    weight_capacity: float | None,
 ) -> Refusal | None:
-    """Return the fault of an otherwise valid declaration. Neither mode admits the other's."""
+    """Return the fault of an otherwise valid declaration. Neither mode admits the other's.
+
+    `weight_capacity` is None until it is fixed, and no upload completes before that.
+    """
     is_masked, envelope = declaration.encoding is Encoding.MASKED, declaration.envelope
     if config is None:
         detail = "the update is masked, but the federation has no secure aggregation"
@@ -54,6 +44,12 @@ def check_masking(
         header = envelope.header
     except ValueError:
         return build_refusal(RefusalReason.INVALID_ENVELOPE, "the envelope's header is malformed")
+    if weight_capacity not in (None, header.weight_capacity):
+        detail = (
+            f"{CAPACITY_FAULT_PREFIX} {header.weight_capacity:.15g}, but that of the federation "
+            f"is {weight_capacity:.15g}; submit the update again"
+        )
+        return build_refusal(RefusalReason.INVALID_ENVELOPE, detail)
     fault = _describe_header_fault(config, layout, site, declaration, header)
     return build_refusal(RefusalReason.INVALID_ENVELOPE, fault) if fault else None
 

@@ -21,9 +21,8 @@ from blockfed.protocol.masks import (
     contains_chunk,
 )
 from blockfed.protocol.rpc import Address, Empty
-from blockfed.protocol.sites import Declaration, Refusal, build_refusal
+from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
-from blockfed.server.coordinator.envelopes import find_capacity_faults
 from blockfed.server.coordinator.seal import SealedRound
 from blockfed.server.coordinator.state import BatchRecord
 from blockfed.server.coordinator.voiding import reset_round
@@ -43,17 +42,8 @@ async def find_envelope_faults(
     envelopes = {site: envelope for site, envelope in envelopes_by_site.items() if envelope}
     if context.masks is None or not envelopes:
         return {}
-    round_capacity = context.state_store.round.weight_capacity
     try:
         faults = await context.masks.check_envelopes(envelopes)
-        # A round starts with the current capacity, and keeps it.
-        if capacities := {
-            site: envelope.header.weight_capacity
-            for site, envelope in envelopes.items()
-            if site not in faults and envelope.header.weight_capacity != round_capacity
-        }:
-            limits = await context.masks.fetch_limits()
-            faults |= find_capacity_faults(capacities, limits.weight_capacity)
         faults = await _find_withholding_sites(context, context.masks, envelopes, faults) | faults
     except RequestError as error:  # a site would take a permanent error for its own fault
         raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
@@ -62,17 +52,14 @@ async def find_envelope_faults(
     }
 
 
-async def find_capacity_fault(
-    context: LeaderContext, site: str, declaration: Declaration
-) -> Refusal | None:
-    """Return a refusal if neither the open round nor the next one has the update's capacity."""
-    envelope = declaration.envelope
-    if context.masks and envelope and context.state_store.round.has_other_scales(declaration):
-        with contextlib.suppress(RequestError):  # the update keeps waiting
-            capacity = (await context.masks.fetch_limits()).weight_capacity
-            if faults := find_capacity_faults({site: envelope.header.weight_capacity}, capacity):
-                return build_refusal(RefusalReason.INVALID_ENVELOPE, faults[site])
-    return None
+async def ensure_weight_capacity(context: LeaderContext) -> None:
+    """Fix the capacity for an update that was masked under a leader of release 0.3.1."""
+    while context.masks and not context.state_store.weight_capacity.is_fixed:
+        try:
+            limits = await context.masks.fetch_limits()
+        except RequestError as error:
+            raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
+        await context.state_store.fix_weight_capacity(limits)
 
 
 async def _find_withholding_sites(

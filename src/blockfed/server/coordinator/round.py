@@ -54,7 +54,6 @@ class OpenRound:
         self._metric_bytes = 0
         # With secure aggregation. After the seal, `updates` has the members that are folded.
         self.envelopes: dict[str, Envelope] = {}  # by site
-        self.weight_capacity: float | None = None  # of every accepted update, also a voided one
         self.sealed_updates: dict[str, AcceptedUpdate] = {}
         self.sealed_sections: tuple[SectionId, ...] = ()
 
@@ -79,12 +78,6 @@ class OpenRound:
             and declaration.buffer_only_blocks == update.buffer_only_blocks
         )
 
-    def has_other_scales(self, declaration: Declaration) -> bool:
-        """Return whether a masked update cannot be added to the accepted ones."""
-        if declaration.envelope is None or self.weight_capacity is None:
-            return False
-        return declaration.envelope.header.weight_capacity != self.weight_capacity
-
     def compute_age(self, base_number: int) -> int:
         """Return the rounds since a version. An extension must not expire the updates in flight."""
         extension_count = sum(e.version_number > base_number for e in self.layout.extensions)
@@ -92,16 +85,12 @@ class OpenRound:
 
     def can_accept_update(self, site: str, declaration: Declaration) -> bool:
         """Return False if the update must wait for the next round."""
-        if self.is_sealed:
-            return self.has_sealed_update(site, declaration)
-        return not self.has_other_scales(declaration)
+        return not self.is_sealed or self.has_sealed_update(site, declaration)
 
     def append_batch(self, batch: BatchRecord) -> None:
         self.batch_count += 1
         self.checksums.update(batch.checksums)
         self.envelopes.update(batch.envelopes)
-        if envelope := next(iter(batch.envelopes.values()), None):
-            self.weight_capacity = envelope.header.weight_capacity
         if batch.sealed_sections:
             self.sealed_updates, self.sealed_sections = dict(self.updates), batch.sealed_sections
         if batch.discards_accumulators:

@@ -35,10 +35,16 @@ from blockfed.server.coordinator.persisted import PersistedTable
 from blockfed.server.coordinator.reachability import Reachability
 from blockfed.server.coordinator.restore import load_restore_point
 from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
-from blockfed.server.coordinator.state import OBSERVATION_PREFIX, STATE_KEY, ClusterState
+from blockfed.server.coordinator.state import (
+    OBSERVATION_PREFIX,
+    STATE_KEY,
+    WEIGHT_CAPACITY_KEY,
+    ClusterState,
+)
 from blockfed.server.coordinator.state_store import StateStore, encode_votes
 from blockfed.server.coordinator.version_loss import LossGuard, MemberRemover, VersionLoss
 from blockfed.server.coordinator.votes import collect_votes
+from blockfed.server.coordinator.weight_capacity import INITIAL_WEIGHT_CAPACITY
 from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.server.coordinator.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
@@ -106,6 +112,7 @@ class Coordinator:
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
         self.add_route(router, GET_ROUND, api.rounds.get_round)
         self.add_route(router, sites.GET_MASKING_PARAMETERS, api.masking.get_masking_parameters)
+        self.add_route(router, control.SET_WEIGHT_CAPACITY, api.masking.set_weight_capacity)
         self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
@@ -274,7 +281,10 @@ class Coordinator:
                     grant_key=generate_grant_key(),
                     oldest_recent_version=record.manifest.number,
                 )
-                transaction = Transaction(encode_votes(votes), {STATE_KEY: state.encode()})
+                puts = {STATE_KEY: state.encode()}
+                if self._federation.secure_aggregation and not restored:
+                    puts[WEIGHT_CAPACITY_KEY] = INITIAL_WEIGHT_CAPACITY.encode()
+                transaction = Transaction(encode_votes(votes), puts)
                 if await leadership.write_transaction(transaction):
                     return state
             await backoff.sleep()

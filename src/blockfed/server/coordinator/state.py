@@ -22,6 +22,7 @@ from blockfed.server.coordinator.schedule import MIN_ROUND_FRACTION
 
 STATE_KEY = "state"  # ClusterState
 PLACEMENT_KEY = "placement"  # Placement
+WEIGHT_CAPACITY_KEY = "weight-capacity"  # WeightCapacity
 BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
 SITE_PREFIX = "sites/"  # + name: SiteRecord
 REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
@@ -37,6 +38,7 @@ INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current pr
 SECONDS_PER_DAY = 86_400
 RENEWAL_COMMAND = "certificate renew"  # in the audit log
 EXTEND_COMMAND = "model extend"
+CAPACITY_COMMAND = "round set-capacity"
 
 
 class BatchRecord(Record):

@@ -15,6 +15,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.masks import MaskLimits
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
 from blockfed.server.coordinator import state as keys
@@ -31,6 +32,7 @@ from blockfed.server.coordinator.refusals import RefusalTable
 from blockfed.server.coordinator.round import OpenRound
 from blockfed.server.coordinator.state import BatchRecord, ClusterState, RefusalRecord
 from blockfed.server.coordinator.uploads import MAX_BATCH_UPDATES
+from blockfed.server.coordinator.weight_capacity import WeightCapacity
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, Transaction
 
@@ -105,6 +107,7 @@ class StateStore:
         self.training_sites: set[str] = set()  # the enrolled ones that are not read-only
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placement: Placement | None = None
+        self.weight_capacity = WeightCapacity()
         self.refusals = RefusalTable()
         self.acceptances = AcceptanceTable(leadership)
         self._multipliers: dict[str, MultiplierHistory] = {}  # by site, with secure aggregation
@@ -140,7 +143,8 @@ class StateStore:
         state_store.acceptances.load_values(
             (await store.get_prefix(keys.ACCEPTANCE_PREFIX)).values()
         )
-        state_store._restore_weight_capacity()
+        if secure_aggregation:
+            await state_store._load_weight_capacity(store)
         await state_store._restore_voided_samples()
         state_store._multipliers = {
             key.removeprefix(keys.MULTIPLIER_PREFIX): MultiplierHistory.decode(value)
@@ -195,7 +199,9 @@ class StateStore:
         if history := self._multipliers.get(site.name):
             multiplier = max(site.weight_multiplier, history.get_max_multiplier(base_number))
             site = site.replace(weight_multiplier=multiplier)
-        return refusal or check_masking(self._secure_aggregation, layout, site, declaration)
+        return refusal or check_masking(
+            self._secure_aggregation, layout, site, declaration, self.weight_capacity.value
+        )
 
     def find_acceptance(self, site: str, declaration: Declaration) -> Acceptance | None:
         """Return the acceptance of a voided update that can still count."""
@@ -286,7 +292,6 @@ class StateStore:
         self.state = state
         self.round = OpenRound(self.round.layout, self.round.parent)
         self.refusals.add_records(records, self.round.number)
-        self._restore_weight_capacity()
 
     @serialize_calls
     async def commit_version(
@@ -368,6 +373,22 @@ class StateStore:
                 await self._leadership.write_transaction(transaction)
             self.state = state
 
+    @serialize_requests
+    async def fix_weight_capacity(self, limits: MaskLimits) -> None:
+        if not self.weight_capacity.is_fixed:
+            await self._save_weight_capacity(self.weight_capacity.select_value(limits))
+
+    @serialize_requests
+    async def change_weight_capacity(
+        self, value: float, check_change: Callable[[], None], action: Action
+    ) -> None:
+        """Store `value`, unless `check_change` raises. A retry is not logged again."""
+        if value != self.weight_capacity.value:
+            check_change()
+            # Until the write ends, declarations wait in `fix_weight_capacity`.
+            self.weight_capacity = WeightCapacity()
+            await self._save_weight_capacity(value, action)
+
     async def run_site_request(self, write: Callable[[], Awaitable[None]]) -> None:
         """Run a `write` that all sites may request at once, as after `authority rotate`.
 
@@ -419,7 +440,7 @@ class StateStore:
                 update=update,
                 credential_id=self.sites[site].credential_id if site in self.sites else "",
                 round_number=open_round.number,
-                weight_capacity=open_round.weight_capacity,
+                weight_capacity=self.weight_capacity.value,
                 checksum=open_round.checksums.get(site),
                 unsettled_mask=open_round.guard.format_unsettled_mask(update),
             )
@@ -439,14 +460,28 @@ class StateStore:
             if count % MAX_BATCH_UPDATES == 0:
                 await asyncio.sleep(0)  # a large round takes longer than the leader timeout
 
-    def _restore_weight_capacity(self) -> None:
-        """Keep the scales of the round's voided updates, even if the roster has changed them."""
-        for acceptance in self.acceptances.by_site.values():
-            is_current = acceptance.round_number == self.round.number
-            if is_current and self.is_acceptance_pending(acceptance):
-                capacity = self.round.weight_capacity or acceptance.weight_capacity
-                self.round.weight_capacity = capacity
-                return
+    async def _load_weight_capacity(self, store: MetadataStore) -> None:
+        """A leader of release 0.3.1 ignores the key, so the round's updates have precedence."""
+        if value := await store.get(keys.WEIGHT_CAPACITY_KEY):
+            self.weight_capacity = WeightCapacity.decode(value)
+        accepted = (envelope.header.weight_capacity for envelope in self.round.envelopes.values())
+        voided = (
+            acceptance.weight_capacity
+            for acceptance in filter(self.is_acceptance_pending, self.acceptances.by_site.values())
+            if acceptance.round_number == self.round.number
+        )
+        capacity = next(accepted, None) or next(voided, None)
+        if capacity and capacity != self.weight_capacity.value:
+            await self._save_weight_capacity(capacity)
+
+    async def _save_weight_capacity(self, value: float, action: Action | None = None) -> None:
+        capacity = WeightCapacity(value=value)
+        transaction = Transaction(puts={keys.WEIGHT_CAPACITY_KEY: capacity.encode()})
+        if action:
+            await self.write_with_action(transaction, action)
+        else:
+            await self._leadership.write_transaction(transaction)
+        self.weight_capacity = capacity
 
     def _build_multiplier_histories(
         self, sites: Iterable[SiteRecord]

@@ -66,11 +66,6 @@ class Group:
     def is_claimed(self) -> bool:
         return any(upload.is_claimed for upload in self.members)
 
-    @property
-    def has_mixed_scales(self) -> bool:
-        """A leader of release 0.3.0 may have formed such a group, which no round can accept."""
-        return len({upload.weight_capacity for upload in self.members}) > 1
-
     def add_member(self, upload: "PendingUpload", weights: dict[str, float] | None) -> None:
         upload.group, self.members[upload] = self, weights
 
@@ -116,11 +111,6 @@ class PendingUpload:
         if self.grant is None:
             return UpdateState.WAITING
         return UpdateState.COMPLETE if self.completion else UpdateState.UPLOADING
-
-    @property
-    def weight_capacity(self) -> float | None:
-        envelope = self.declaration.envelope
-        return envelope.header.weight_capacity if envelope else None
 
     def set_grant(self, grant: Grant, now: float, *, is_resumed: bool) -> None:
         self.grant, self.is_resumed = grant, is_resumed
@@ -205,8 +195,6 @@ class UploadTable:
             if not (upload.is_claimed or upload.is_slow or upload.group)
             and self._ungroupable_ids.get(upload.site) != upload.declaration.update_id
         ]
-        # A batch takes a whole group, and a round has one scale.
-        uploads = [u for u in uploads if u.weight_capacity == uploads[0].weight_capacity]
         if len(uploads := limit_batch(uploads)) >= MIN_GROUP_SIZE:
             return uploads
         groups = (

@@ -35,7 +35,7 @@ def add_administration_routes(
 
     async def list_sites(peer: Peer, request: Empty) -> MaskSites:
         with require_quorum():
-            return MaskSites(sites=tuple((await store.read_roster()).values()))
+            return MaskSites(sites=tuple((await store.read_roster()).sites.values()))
 
     async def get_status(peer: Peer, request: Empty) -> MaskNodeStatus:
         try:
@@ -45,7 +45,7 @@ def add_administration_routes(
         return MaskNodeStatus(
             etcd_state=describe_etcd_state(),
             has_quorum=True,
-            site_count=len(roster),
+            site_count=len(roster.sites),
             sealed_round=seal.round_number,
         )
 

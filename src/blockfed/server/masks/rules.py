@@ -3,6 +3,7 @@
 import math
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from blockfed.model.config import MAX_STALENESS_LIMIT
 from blockfed.model.record import Record
@@ -17,11 +18,16 @@ from blockfed.protocol.masks import (
     SectionId,
 )
 from blockfed.security.envelopes import is_signed_by
+from blockfed.server.masks.previous_limits import PreviousLimits
 from blockfed.server.masks.seeds import SeedDecryptor
 
-Roster = Mapping[str, MaskSite]
-
 MIN_CAPACITY_SITE_COUNT = 16
+
+
+class Roster(NamedTuple):
+    sites: Mapping[str, MaskSite]
+    previous_limits: PreviousLimits = PreviousLimits()
+    revision: bytes | None = None  # in etcd; the other fields are at least as new
 
 
 class Seal(Record):
@@ -36,9 +42,9 @@ class Seal(Record):
         return sorted(e.digest for e in envelopes) == sorted(e.digest for e in self.envelopes)
 
 
-def compute_weight_capacity(roster: Roster) -> float:
-    """Return a bound on any total weight, with headroom: a change invalidates pending updates."""
-    limits = [site.weight_limit for site in roster.values()]
+def compute_weight_capacity(sites: Mapping[str, MaskSite]) -> float:
+    """Return a bound on any total weight, with headroom for further sites."""
+    limits = [site.weight_limit for site in sites.values()]
     total = max(math.fsum(limits), MIN_CAPACITY_SITE_COUNT * max(limits, default=1))
     return 2.0 ** math.ceil(math.log2(total))
 
@@ -51,7 +57,7 @@ def find_envelope_fault(
         header = envelope.header
     except ValueError:
         return "the envelope's header is malformed"
-    subject, site = f"site {header.site!r}", roster.get(header.site)
+    subject, site = f"site {header.site!r}", roster.sites.get(header.site)
     if site is None:
         return f"{subject} is not in the mask service's roster; see `blockfed site mask-setup`"
     if not is_signed_by(envelope, site.signing_key):
@@ -60,7 +66,9 @@ def find_envelope_fault(
         return f"{subject} has pinned another key; ask the mask service's organization for its key"
     if not _are_disjoint(header.sections):
         return f"the sections of {subject} are empty, repeated or overlapping"
-    if (weight := max(section.weight for section in header.sections)) > site.weight_limit:
+    weight = max(section.weight for section in header.sections)
+    previous_limit = roster.previous_limits.get_limit(site.name, header.base_number)
+    if weight > max(site.weight_limit, previous_limit):
         return f"{subject} has the weight {weight:g}, above its limit of {site.weight_limit:g}"
     if header.base_number <= (last_base := last_seal.last_bases.get(header.site, -1)):
         return f"{subject} has base {header.base_number}, and was sealed with base {last_base}"

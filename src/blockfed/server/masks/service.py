@@ -99,13 +99,13 @@ class MaskService:
     async def _get_limits(self, peer: Peer, request: Empty) -> MaskLimits:
         await self._confirm_peer(peer)
         with require_quorum():
-            roster = await self.store.read_roster()
+            sites = (await self.store.read_roster()).sites
         return MaskLimits(
             service_key=self._decryptor.public_key,
             min_contributors=self._rules.min_contributors,
             max_weight_share=self._rules.max_weight_share,
-            weight_limits={name: site.weight_limit for name, site in roster.items()},
-            weight_capacity=compute_weight_capacity(roster),
+            weight_limits={name: site.weight_limit for name, site in sites.items()},
+            weight_capacity=compute_weight_capacity(sites),
         )
 
     async def _check_envelopes(self, peer: Peer, request: Envelopes) -> EnvelopeFaults:
@@ -136,10 +136,16 @@ class MaskService:
     async def _seal_round(self, peer: Peer, request: SealRequest) -> SealReply:
         await self._confirm_peer(peer)
         with require_quorum():
-            while (seal := await self.store.read_seal()).round_number < request.round_number:
-                roster = await self.store.read_roster()
+            while True:
+                # In this order, every change of `roster` precedes the round's seal.
+                roster, seal = await self.store.read_roster(), await self.store.read_seal()
+                if seal.round_number >= request.round_number:
+                    break
                 arguments = request, self._rules, roster, seal, self._decryptor
                 new_seal = await asyncio.to_thread(build_seal, *arguments)
+                limits = roster.previous_limits.apply_seal(request.round_number, seal.last_bases)
+                if not await self.store.replace_previous_limits(roster, limits):
+                    continue
                 if await self.store.replace_seal(seal, new_seal):
                     _log_seal(new_seal)
                     return new_seal.reply

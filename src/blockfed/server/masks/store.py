@@ -8,11 +8,14 @@ from blockfed.model.record import Digest, Record, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.membership import RevocationList
+from blockfed.server.masks.previous_limits import PreviousLimits
 from blockfed.server.masks.rules import Roster, Seal
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 
 ROSTER_REVISION_KEY = "masks/roster-revision"
 SITE_PREFIX = "masks/sites/"
+# Not a field of `MaskSite`, which a node of release 0.3.1 would refuse.
+PREVIOUS_LIMITS_KEY = "masks/previous-limits"
 SEAL_KEY = "masks/seal"
 REVOCATIONS_KEY = "masks/revocations"
 PART_BYTES = 1 << 20  # a seal can exceed the size of an etcd value
@@ -32,7 +35,7 @@ class MaskStore:
 
     def __init__(self, store: MetadataStore) -> None:
         self._store = store
-        self._cached_roster: tuple[bytes | None, Roster] = None, {}
+        self._cached_roster = Roster({})
         self._cached_seal: tuple[bytes | None, Seal] = None, Seal()
         self._cached_revocations: tuple[bytes | None, RevocationList] = None, RevocationList()
 
@@ -56,19 +59,36 @@ class MaskStore:
             await self._store.transact(Transaction({REVOCATIONS_KEY: value}, puts))
 
     async def read_roster(self) -> Roster:
-        return (await self._read_versioned_roster())[1]
+        revision = await self._store.get(ROSTER_REVISION_KEY)
+        if revision != self._cached_roster.revision:
+            sites = map(MaskSite.decode, (await self._store.get_prefix(SITE_PREFIX)).values())
+            # Read last, so that it covers every lowered limit in `sites`.
+            limits = PreviousLimits.decode(await self._store.get(PREVIOUS_LIMITS_KEY) or b"{}")
+            self._cached_roster = Roster({site.name: site for site in sites}, limits, revision)
+        return self._cached_roster
 
     async def change_roster(self, sites: Sequence[MaskSite], removed_names: Sequence[str]) -> None:
         """Add `sites`, or change their weight limits, and remove `removed_names`. Idempotent."""
         while True:
-            revision, roster = await self._read_versioned_roster()
+            roster = await self.read_roster()
             _check_new_sites(roster, sites)
+            old_limits = {
+                site.name: old.weight_limit
+                for site in sites
+                if (old := roster.sites.get(site.name)) and site.weight_limit < old.weight_limit
+            }
+            limits = roster.previous_limits.change_sites(old_limits, removed_names)
             puts = {SITE_PREFIX + site.name: site.encode() for site in sites}
-            puts[ROSTER_REVISION_KEY] = b"%d" % (int(revision or 0) + 1)
+            puts[PREVIOUS_LIMITS_KEY] = limits.encode()
             deletes = [SITE_PREFIX + name for name in removed_names]
-            transaction = Transaction({ROSTER_REVISION_KEY: revision}, puts, deletes)
-            if (await self._store.transact(transaction)).succeeded:
+            if await self._write_roster(roster, puts, deletes):
                 return
+
+    async def replace_previous_limits(self, roster: Roster, limits: PreviousLimits) -> bool:
+        """Returns False if `limits` need a write, and `roster` is outdated."""
+        if limits == roster.previous_limits:
+            return True
+        return await self._write_roster(roster, {PREVIOUS_LIMITS_KEY: limits.encode()}, [])
 
     async def read_seal(self) -> Seal:
         value = await self._store.get(SEAL_KEY)
@@ -105,13 +125,13 @@ class MaskStore:
         self._cached_seal = reference.encode(), seal
         return True
 
-    async def _read_versioned_roster(self) -> tuple[bytes | None, Roster]:
-        """Return a revision, and a roster that is at least as new."""
-        revision = await self._store.get(ROSTER_REVISION_KEY)
-        if revision != self._cached_roster[0]:
-            sites = map(MaskSite.decode, (await self._store.get_prefix(SITE_PREFIX)).values())
-            self._cached_roster = revision, {site.name: site for site in sites}
-        return self._cached_roster
+    async def _write_roster(
+        self, roster: Roster, puts: dict[str, bytes], deletes: list[str]
+    ) -> bool:
+        """Write the successor of `roster` if that is still current, and return whether it was."""
+        puts = puts | {ROSTER_REVISION_KEY: b"%d" % (int(roster.revision or 0) + 1)}
+        transaction = Transaction({ROSTER_REVISION_KEY: roster.revision}, puts, deletes)
+        return (await self._store.transact(transaction)).succeeded
 
 
 def _get_round_prefix(round_number: int) -> str:
@@ -120,7 +140,7 @@ def _get_round_prefix(round_number: int) -> str:
 
 def _check_new_sites(roster: Roster, sites: Sequence[MaskSite]) -> None:
     """Raise unless each name has one key and each key one name, so that no site counts twice."""
-    keys = {site.name: site.signing_key for site in roster.values()}
+    keys = {site.name: site.signing_key for site in roster.sites.values()}
     names = {key: name for name, key in keys.items()}
     for site in sites:
         if keys.setdefault(site.name, site.signing_key) != site.signing_key:

@@ -14,14 +14,13 @@ from blockfed.site.client import Client, Submission
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.injectors import kill_nodes, pause_nodes
 from blockfed.testing.faults.targets import Nodes
-from blockfed.testing.history.events import OPERATOR, Extension, Pause, Registration, Threshold
+from blockfed.testing.history.events import OPERATOR, Extension, Pause, Threshold
 
 PAUSED_ROUND_COUNT = 3  # in this time the sites that had not submitted yet do so, and exit
 OLD_DISK_SECONDS = 40  # longer than a restarted replica waits for absent ones
 OUTLIER_DELTA = 1e6
 LONG_ROUND_SECONDS = 3600
 THRESHOLD_BLOCK = "encoder.text"
-MIN_CAPACITY_SITE_COUNT = 16  # the scales of a smaller roster are those of this many sites
 
 
 @contextmanager
@@ -70,14 +69,7 @@ def _wait_for_exits(experiment: Experiment) -> None:
 
 def _enroll_client(experiment: Experiment) -> Client:
     """Return a client of a new site. It has no slot, so no version with its update decodes."""
-    started_at = time.monotonic()
     directory = experiment.cluster.enroll_site(f"faulty-{secrets.token_hex(4)}", ["text"])
-    old_count = len(experiment.plan.actor_names) + experiment.added_site_count
-    experiment.added_site_count += 1
-    # All weight limits are equal, so the capacity doubles when the roster exceeds a power of two.
-    is_capacity_changed = old_count >= MIN_CAPACITY_SITE_COUNT and old_count.bit_count() == 1
-    if experiment.plan.probe.is_masked and is_capacity_changed:
-        experiment.recorder.append(Registration(actor=OPERATOR), started_at)
     return Client(directory)
 
 

@@ -1,42 +1,77 @@
-"""The handler that tells a site how to weight and scale a masked update."""
+"""The handlers that tell a site how to weight and scale a masked update, and change the scales."""
 
-from blockfed.codec.masked import MAX_WEIGHT_PER_CAPACITY
-from blockfed.concurrency import get_monotonic_time
+from blockfed.model.schema import format_names
+from blockfed.protocol.control import CapacityChange
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import MaskingParameters
+from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-
-MAX_SCALE_WAIT_SECONDS = 60  # a shorter wait for the next round costs less than a second masking
+from blockfed.server.coordinator.state import CAPACITY_COMMAND
 
 
 async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -> MaskingParameters:
     site, config = await context.get_enrolled_site(peer), context.federation.secure_aggregation
     if config is None or context.masks is None:
         raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
-    limits = await context.masks.fetch_limits()  # never cached: an old capacity is refused
-    open_round, round_capacity = context.state_store.round, None
-    if not open_round.is_sealed and open_round.weight_capacity != limits.weight_capacity:
-        round_capacity = open_round.weight_capacity
-    # An update with the new capacity waits until the round ends, and a pause has no deadline.
-    wait_seconds = context.schedule.deadline - get_monotonic_time()
-    may_use_round_capacity = (
-        round_capacity is not None
-        and site.name not in open_round.updates  # a member's next update needs a later round
-        and (context.state_store.state.is_paused or wait_seconds > MAX_SCALE_WAIT_SECONDS)
-        and limits.weight_limits.get(site.name, 0) <= round_capacity
-        and sum(limits.weight_limits.values()) <= MAX_WEIGHT_PER_CAPACITY * round_capacity
-    )
+    state_store, limits = context.state_store, await context.masks.fetch_limits()
+    if site.name in limits.weight_limits and not state_store.weight_capacity.is_fixed:
+        await state_store.fix_weight_capacity(limits)
+    capacity = state_store.weight_capacity.select_value(limits)
     return MaskingParameters(
         site=site.name,
         service_key=limits.service_key,
-        latest_number=context.state_store.state.latest.number,
+        latest_number=state_store.state.latest.number,
         weight_multiplier=site.weight_multiplier,
         weight_limit=limits.weight_limits.get(site.name),
-        weight_capacity=limits.weight_capacity,
-        round_capacity=round_capacity,
-        may_use_round_capacity=may_use_round_capacity,
+        weight_capacity=capacity,
         max_delta=config.max_delta,
         max_buffer_value=config.max_buffer_value,
-        wide_chunks=context.masking_hints.refresh_wide_chunks(config, limits.weight_capacity),
+        wide_chunks=context.masking_hints.refresh_wide_chunks(config, capacity),
     )
+
+
+async def set_weight_capacity(context: LeaderContext, peer: Peer, request: CapacityChange) -> Empty:
+    """Change the scales, if the leader knows no pending update that has the old ones."""
+    state_store, capacity = context.state_store, request.weight_capacity
+    if context.masks is None:
+        raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
+    await context.confirm_leadership()
+    total_limit = (await context.masks.fetch_limits()).total_weight_limit
+
+    def check_change() -> None:
+        if state_store.state.feature_level < 4:
+            detail = "a change of the weight capacity needs feature level 4; upgrade every server"
+        elif capacity < total_limit:
+            detail = (
+                f"weight_capacity={capacity:.15g} is below {total_limit:.15g}, the total of the "
+                "mask service's weight limits"
+            )
+        elif not state_store.state.is_paused:
+            detail = "a change of the weight capacity needs `blockfed round pause`"
+        elif sites := _list_pending_sites(context):
+            detail = (
+                f"the pending updates of {format_names(sites)} have the old weight capacity; "
+                "commit them with `blockfed round close`, and repeat this command"
+            )
+        else:
+            return
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+    action = build_action(peer, CAPACITY_COMMAND, weight_capacity=capacity)
+    await state_store.change_weight_capacity(capacity, check_change, action)
+    return Empty()
+
+
+def _list_pending_sites(context: LeaderContext) -> set[str]:
+    """Return the sites with an accepted, voided, persisted or uploading update."""
+    state_store = context.state_store
+    acceptances = filter(
+        state_store.is_acceptance_pending, state_store.acceptances.by_site.values()
+    )
+    return {
+        *state_store.round.envelopes,
+        *(acceptance.update.site for acceptance in acceptances),
+        *(update.site for update in context.persisted.list_updates()),
+        *context.uploads.by_site,
+    }

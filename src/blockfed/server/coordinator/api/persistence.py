@@ -12,6 +12,7 @@ from blockfed.server.coordinator.api.updates import avoid_workers
 from blockfed.server.coordinator.context import MIN_COMMAND_BYTES_PER_SECOND, LeaderContext
 from blockfed.server.coordinator.copies import restore_copies
 from blockfed.server.coordinator.inventory import locate_chunks
+from blockfed.server.coordinator.masked_round import ensure_weight_capacity
 from blockfed.server.coordinator.persisted import PersistedUpdate, Transfer
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
@@ -30,6 +31,7 @@ async def persist_update(
     """Advance the update's transfer, and reply once the site must act or the poll ends."""
     site, state_store = await context.get_enrolled_site(peer), context.state_store
     declaration, completion = request.declaration, request.completion
+    await ensure_weight_capacity(context)
     status = await state_store.look_up_update(site.name, declaration)
     if status and status.state is not UpdateState.ACCEPTED:
         return PersistStatus(is_durable=True)

@@ -13,13 +13,14 @@ from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledge
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES, compute_thresholds
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.masks import GET_MASK_LIMITS
+from blockfed.protocol.masks import GET_MASK_LIMITS, MaskLimits
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, LostWorker, WorkerStatus
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Network, Peer
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.example_threshold import Cohort, find_smallest_cohorts
+from blockfed.server.coordinator.state import CAPACITY_COMMAND
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
 LOST_WORKER_ALERT_SECONDS = 7 * 86_400
@@ -41,7 +42,7 @@ MAX_OVERDUE_SECONDS = 30
 
 async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> ClusterStatus:
     await context.confirm_leadership()
-    replicas, mask_nodes = await asyncio.gather(
+    replicas, mask_replies = await asyncio.gather(
         get_replica_statuses(context.network, context.replicas), _probe_mask_nodes(context)
     )
     with contextlib.suppress(TimeoutError, RequestError):  # an old ledger must not delay the status
@@ -51,8 +52,10 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
             )
     state_store, state = context.state_store, context.state_store.state
     blocks, lost_workers = describe_blocks(context), _find_lost_workers(context)
+    mask_nodes = {name: r if isinstance(r, str) else None for name, r in mask_replies.items()}
     alerts = {
-        "round": _list_round_alerts(context),
+        "round": _list_round_alerts(context)
+        + _list_capacity_alerts(context, mask_replies.values()),
         "blocks": _list_block_alerts(context, blocks),
         "learning": [
             *_list_regression_alerts(context),
@@ -83,6 +86,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         sites_by_release=_group_sites_by_release(context),
         lost_workers=lost_workers,
         mask_nodes=mask_nodes,
+        weight_capacity=state_store.weight_capacity.value,
         alerts=tuple(alert for group in alerts.values() for alert in group),
         alerts_by_topic={topic: group for topic, group in alerts.items() if group},
     )
@@ -104,14 +108,16 @@ async def _get_replica_status(network: Network, address: Address) -> ReplicaStat
         return None
 
 
-async def _probe_mask_nodes(context: LeaderContext) -> dict[str, str | None]:
-    async def probe_node(address: Address) -> tuple[str, str | None]:
+async def _probe_mask_nodes(context: LeaderContext) -> dict[str, MaskLimits | str]:
+    """Return each node's reply or error code."""
+
+    async def probe_node(address: Address) -> tuple[str, MaskLimits | str]:
         timeout = REPLICA_STATUS_TIMEOUT_SECONDS
         try:
-            await context.network.call(address, GET_MASK_LIMITS, Empty(), timeout)
+            limits = await context.network.call(address, GET_MASK_LIMITS, Empty(), timeout)
         except RequestError as error:
             return address.node, error.code
-        return address.node, None
+        return address.node, limits
 
     return dict(await asyncio.gather(*map(probe_node, context.federation.mask_nodes)))
 
@@ -221,6 +227,18 @@ def _list_round_alerts(context: LeaderContext) -> list[str]:
     if context.last_error:
         alerts.append(f"a step of the open round failed and was retried: {context.last_error}")
     return alerts
+
+
+def _list_capacity_alerts(context: LeaderContext, replies: Iterable[MaskLimits | str]) -> list[str]:
+    capacity = context.state_store.weight_capacity.value
+    limits = next((reply for reply in replies if isinstance(reply, MaskLimits)), None)
+    if limits is None or capacity is None or limits.total_weight_limit <= capacity:
+        return []
+    return [
+        f"the mask service's weight limits total {limits.total_weight_limit:.15g}, above the "
+        f"weight capacity of {capacity:.15g}, so blocks can be held; pause the rounds and run "
+        f"`blockfed {CAPACITY_COMMAND} {limits.weight_capacity:.15g}`"
+    ]
 
 
 def _list_machine_alerts(

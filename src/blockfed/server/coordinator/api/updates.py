@@ -17,7 +17,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.server.coordinator.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.masked_round import find_capacity_fault, find_envelope_faults
+from blockfed.server.coordinator.masked_round import ensure_weight_capacity, find_envelope_faults
 from blockfed.server.coordinator.precedence import has_earlier_update
 from blockfed.server.coordinator.uploads import PendingUpload
 
@@ -75,21 +75,16 @@ async def advance_update(
 ) -> UpdateStatus:
     state_store, declaration = context.state_store, request.declaration
     fault, is_envelope_checked = request.fault, declaration.envelope is None
-    is_capacity_checked = False
     while (status := await state_store.look_up_update(site.name, declaration)) is None:
         state_store.refusals.check_limit(site.name)
+        if context.masks and declaration.envelope and not state_store.weight_capacity.is_fixed:
+            await ensure_weight_capacity(context)
+            continue
         if not (fault or state_store.check_declaration(site, declaration)):
             upload = context.uploads.by_site.get(site.name)
             if upload and upload.declaration == declaration:
-                # Another update may have fixed the round's scales since this upload started.
-                if state_store.round.has_other_scales(declaration) and not is_capacity_checked:
-                    fault = await find_capacity_fault(context, site.name, declaration)
-                    is_capacity_checked = True
-                    continue
                 return _advance_upload(context, upload, request)
             if not _can_start_upload(context, site, declaration):
-                if fault := await find_capacity_fault(context, site.name, declaration):
-                    continue
                 awaited_id, _ = context.awaited_updates.get(site.name, ("", 0))
                 awaited_id = awaited_id if state_store.state.feature_level >= 3 else ""
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
@@ -99,8 +94,7 @@ async def advance_update(
             fault, is_envelope_checked = faults.get(site.name), True
             continue
         if upload := _find_upload(context, site.name, declaration.update_id):
-            has_batch = upload.is_claimed or not state_store.round.has_other_scales(declaration)
-            if upload.completion and has_batch:  # a refusal now would discard the whole fold
+            if upload.completion:  # a refusal now would discard the whole fold
                 return UpdateStatus(state=UpdateState.COMPLETE)
             context.uploads.remove_upload(upload)
         await state_store.refuse_declaration(site, declaration, fault)
@@ -121,7 +115,7 @@ def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Dec
         return False
     if open_round.has_lost_updates and not open_round.has_sealed_update(site.name, declaration):
         return False
-    if site.name in open_round.updates or open_round.has_other_scales(declaration):
+    if site.name in open_round.updates:
         return False
     return not has_earlier_update(context, site, declaration)
 
