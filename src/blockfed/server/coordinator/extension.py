@@ -16,19 +16,42 @@ from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.commit import build_version_without_updates, commit_candidate
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.encodings import validate_encodings
+from blockfed.server.coordinator.history import read_unless_lost
 from blockfed.server.coordinator.prepare import resume_uploads
 from blockfed.server.coordinator.settings import apply_change
 from blockfed.server.coordinator.state import EXTEND_COMMAND
 
 
-def find_committed_extension(context: LeaderContext, request: ExtendRequest) -> int | None:
+async def find_committed_extension(context: LeaderContext, request: ExtendRequest) -> int | None:
     """Return the version that an earlier attempt of `request` committed, if there is one."""
     if request.index == len(extensions := context.layout.extensions):
         return None
     for extension in extensions[request.index : request.index + 1]:
         if extension == request.extension.replace(version_number=extension.version_number):
+            await _validate_retry(context, request, extension.version_number)
             return extension.version_number
     detail = "the model has changed since this command started; run it again"
+    raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+
+async def _validate_retry(context: LeaderContext, request: ExtendRequest, number: int) -> None:
+    """Raise unless version `number` has committed the chunks and the settings of `request`."""
+    if (record := await read_unless_lost(context.state_store.history, number)) is None:
+        fault = "but its record is lost, so its values and settings cannot be compared"
+    else:
+        entries = (record.manifest.blocks[block.name] for block in request.extension.blocks)
+        digests = tuple(chunk.digest for entry in entries for chunk in entry.chunks)
+        attempts = [a.arguments for a in record.ledger.actions if a.command == EXTEND_COMMAND]
+        if digests != request.chunk_digests:
+            fault = (
+                "with other initial values, which cannot be replaced; train from those, or freeze "
+                "the blocks and append them under other block and tensor names"
+            )
+        elif attempts[-1]["values"] != request.settings:  # the last attempt is the committed one
+            fault = "with other settings; see `config show`, and change them with `config set`"
+        else:
+            return
+    detail = f"an earlier `model extend` has committed these blocks as version {number}, {fault}"
     raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
@@ -60,7 +83,7 @@ def validate_extension(context: LeaderContext, request: ExtendRequest) -> Layout
 
 async def commit_extension(context: LeaderContext, actor: Peer, request: ExtendRequest) -> None:
     """Commit the extension. The open round's updates are resent, and count in the next round."""
-    if find_committed_extension(context, request) is not None:
+    if await find_committed_extension(context, request) is not None:
         return
     state_store, layout = context.state_store, validate_extension(context, request)
     entries, digests = dict(state_store.round.parent.manifest.blocks), iter(request.chunk_digests)

@@ -51,7 +51,7 @@ async def roll_back(context: LeaderContext, peer: Peer, request: RollbackRequest
 
 async def check_extension(context: LeaderContext, _: Peer, request: ExtendRequest) -> Progress:
     await context.confirm_leadership()
-    if (number := find_committed_extension(context, request)) is None:
+    if (number := await find_committed_extension(context, request)) is None:
         validate_extension(context, request)
     return Progress(number=number)
 
@@ -61,7 +61,7 @@ async def extend_model(context: LeaderContext, peer: Peer, request: ExtendReques
         if context.extension_request is None:
             context.set_extension_request((peer, request))
         await _wait_for_version(context, context.state_store.round.number)
-    return Progress(number=find_committed_extension(context, request))
+    return Progress(number=await find_committed_extension(context, request))
 
 
 async def _wait_for_version(context: LeaderContext, number: int) -> bool:
