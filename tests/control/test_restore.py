@@ -196,7 +196,8 @@ def test_restore_needs_no_user_name_and_fills_a_linked_directory(incident, tmp_p
         assert incident.restore().number == 6
 
     names = {path.name for path in (tmp_path / "disk").iterdir()}
-    assert names == {"lost+found", "chunks", "versions", "restore-point.json"}
+    file_names = {"restore-point.json", "retained-versions.json"}
+    assert names == {"lost+found", "chunks", "versions", *file_names}
 
 
 def test_survivor_keeps_a_final_best_version_beside_a_provisional_one(tmp_path):

@@ -39,6 +39,11 @@ from blockfed.server.coordinator.state import (
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.replica.charges import StoredCharges, read_charges
 from blockfed.server.replica.maintenance_api import RESTORE_POINT_FILE_NAME
+from blockfed.server.replica.retained_versions import (
+    RETAINED_VERSIONS_FILE_NAME,
+    read_retained_versions,
+    write_retained_versions,
+)
 from blockfed.storage.files import create_directory, sync_directory
 from blockfed.storage.records import read_record, write_record
 
@@ -98,14 +103,15 @@ def restore_backup(
     values |= _merge_charges(values, survivor_directory, backup_number, highest_number)
     evaluations = _build_evaluations(source, restored, backup_number, snapshot, replay.state)
     state = replay.state.mark_lost_versions(highest_number)
-    if survivor_directory is None:
+    survivor_numbers = read_retained_versions(survivor_directory) if survivor_directory else None
+    if survivor_numbers is None:
         numbers = state.recent_versions | read_earlier_backups(backup_directory).numbers
         state = state.replace(versions_before_loss=tuple(sorted(numbers)))
 
     with _create_draft(data_directory) as draft:
         copy = VersionCopy(source, draft)
         copy.copy_records(federation.initial_version, evaluations.summaries)
-        state = copy.copy_chunks(state)
+        state = copy.copy_chunks(state, survivor_numbers or set())
         record = build_successor(restored, latest.number, actions, state.feature_level, evaluations)
         draft.records.commit_record(record)
         # A site compares a new version's parent with the highest version that it has seen.
@@ -125,6 +131,7 @@ def restore_backup(
         )
         values[STATE_KEY] = state.model_dump_json()
         write_record(draft.path / RESTORE_POINT_FILE_NAME, Snapshot(values=values))
+        write_retained_versions(draft.path, state.retained_versions)
     return latest.number, record.manifest.number
 
 
@@ -143,7 +150,7 @@ def _create_draft(data_directory: Path) -> Iterator[VersionDirectory]:
     try:
         yield VersionDirectory(path)
         # No cluster starts without the records, not even from the initial version.
-        for name in ("chunks", RESTORE_POINT_FILE_NAME, "versions"):
+        for name in ("chunks", RESTORE_POINT_FILE_NAME, RETAINED_VERSIONS_FILE_NAME, "versions"):
             (path / name).rename(data_directory / name)
             sync_directory(data_directory)
     finally:

@@ -45,13 +45,22 @@ class VersionCopy:
             if is_complete or number + MAX_REPORT_DELAY_ROUNDS > source.latest.number:
                 self._summaries[number] = version_summaries
 
-    def copy_chunks(self, state: ClusterState) -> ClusterState:
-        """Return `state` with the versions that are intact, and report those that are not."""
+    def copy_chunks(self, state: ClusterState, survivor_numbers: set[int]) -> ClusterState:
+        """Return `state` with the versions that are intact, and report those that are not.
+
+        Those of `survivor_numbers` that no rule of `state` retains count as recent versions.
+        """
         if not self._copy_version(state.latest.number):
             detail = f"a chunk of version {state.latest.number} is missing or corrupt"
             raise ConfigurationError(f"{self._source.description}: {detail}")
+        for number in sorted(survivor_numbers - self._complete_versions.keys()):
+            logger.warning("version %d is not restored: its record or a chunk is missing", number)
         while True:
             restored = self._select_versions(state)
+            extra_numbers = survivor_numbers - restored.archived_versions
+            extra_numbers &= self._complete_versions.keys()
+            recent_numbers = sorted(extra_numbers.union(restored.versions_before_loss))
+            restored = restored.replace(versions_before_loss=tuple(recent_numbers))
             numbers = restored.archived_versions.union(restored.versions_before_loss)
             if not (corrupt_numbers := [n for n in numbers if not self._copy_version(n)]):
                 break

@@ -38,6 +38,7 @@ from blockfed.server.replica.extension_api import add_extension_routes
 from blockfed.server.replica.history import History
 from blockfed.server.replica.maintenance_api import add_maintenance_routes
 from blockfed.server.replica.record_store import RecordStore
+from blockfed.server.replica.retained_versions import RetentionRecorder
 from blockfed.server.replica.recovery import add_recovery_routes, report_attestation
 from blockfed.server.replica.relay import add_relay_routes
 from blockfed.server.replica.version_store import VersionStore
@@ -106,6 +107,7 @@ class Replica:
         )
         self._version_before_read = self.history.highest_version  # which `state` must include
         self._charges = ChargesCopy(data_directory, store)
+        self._retention = RetentionRecorder(data_directory)
         self._witnesses = witnesses = WitnessTable(
             attestation_keys, supervisor.disk_evidence if supervisor else None
         )
@@ -217,6 +219,7 @@ class Replica:
         if state:
             await self._check_state_not_outdated(state)
             await self._charges.copy_charges(state.latest.number)
+            await self._retention.record_versions(state.retained_versions)
             vote_job = self._vote_job
             copying_number = vote_job.number if vote_job and not vote_job.task.done() else None
             incomplete_numbers, missing_numbers = await self._version_store.synchronize_versions(
