@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.protocol.errors import RequestError
+from blockfed.errors import ConfigurationError
 from blockfed.protocol.extension import EXTEND_MODEL
 from blockfed.transport.leader import LeaderClient
 from tests.control.harness import CONFIG, create_cluster
@@ -58,7 +58,7 @@ def test_retry_is_compared_with_the_committed_attempt(
         paths = write_extension(tmp_path / "second", value, settings)
 
         if expected_error:
-            with pytest.raises(RequestError, match=expected_error):
+            with pytest.raises(ConfigurationError, match=expected_error):
                 cluster.operator.extend_model(*paths, TIMEOUT)
         else:
             assert cluster.operator.extend_model(*paths, TIMEOUT) == 1

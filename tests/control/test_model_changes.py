@@ -8,6 +8,7 @@ import pytest
 from safetensors.numpy import load_file, save_file
 
 from blockfed import Client
+from blockfed.errors import ConfigurationError
 from blockfed.operator.audit import list_actions, list_contributions, verify_history
 from blockfed.operator.lineage import trace_influence
 from blockfed.operator.model_card import build_model_card
@@ -230,7 +231,7 @@ def test_extension_is_refused_under_secure_aggregation(tmp_path):
     old_paths = write_extension(tmp_path / "old", section, ["trunk", "xray"])
     new_paths = write_extension(tmp_path / "new", section + SECOND_BLOCK, ["second"])
     with LocalCluster(*old_paths, tmp_path, replica_count=1, worker_count=1) as cluster:
-        with pytest.raises(RequestError, match="not available with secure aggregation"):
+        with pytest.raises(ConfigurationError, match="not available with secure aggregation"):
             cluster.operator.extend_model(*new_paths, 60)
         assert cluster.operator.get_status(60).latest.number == 0
 

@@ -48,9 +48,22 @@ async def extend_model(leader: LeaderClient, config_path: Path, model_path: Path
         chunk_digests=digests,
         settings=select_new_settings(layout.schema, config),
     )
+    try:
+        return await _commit_request(
+            leader, request, model, dict(zip(digests, chunks, strict=True))
+        )
+    except RequestError as error:
+        if error.code is not ErrorCode.BAD_REQUEST:
+            raise
+        raise ConfigurationError(error.detail) from None  # like the faults that are found above
+
+
+async def _commit_request(
+    leader: LeaderClient, request: ExtendRequest, model: Checkpoint, chunks: Mapping[Digest, Chunk]
+) -> int:
     number, backoff = (await leader.call(CHECK_EXTENSION, request)).number, Backoff()
     while number is None:  # the replica that has the chunks may fail before the commit
-        if await _store_on_any_replica(leader, model, dict(zip(digests, chunks, strict=True))):
+        if await _store_on_any_replica(leader, model, chunks):
             number = (await leader.call(EXTEND_MODEL, request)).number
         else:
             await backoff.sleep()

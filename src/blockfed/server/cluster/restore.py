@@ -166,6 +166,7 @@ def _build_values(snapshot: Snapshot, replay: ActionReplay) -> dict[str, str]:
         logger.warning(message, format_names([site.name for site in expired_sites]))
     sites = (*replay.sites.values(), *expired_sites)
     values = {k: v for k, v in snapshot.values.items() if not k.startswith(OBSERVATION_PREFIX)}
+    values |= replay.changed_values
     if replay.state.feature_level < PROTOCOL_VERSION:
         values |= select_lost_workers(snapshot.values)
     return values | {SITE_PREFIX + site.name: site.model_dump_json() for site in sites}

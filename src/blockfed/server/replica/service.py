@@ -38,9 +38,9 @@ from blockfed.server.replica.extension_api import add_extension_routes
 from blockfed.server.replica.history import History
 from blockfed.server.replica.maintenance_api import add_maintenance_routes
 from blockfed.server.replica.record_store import RecordStore
-from blockfed.server.replica.retained_versions import RetentionRecorder
 from blockfed.server.replica.recovery import add_recovery_routes, report_attestation
 from blockfed.server.replica.relay import add_relay_routes
+from blockfed.server.replica.retained_versions import RetentionRecorder
 from blockfed.server.replica.version_store import VersionStore
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
