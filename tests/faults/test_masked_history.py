@@ -11,7 +11,6 @@ from blockfed.testing.history.events import (
     LatestRead,
     Outcome,
     Persist,
-    Registration,
     Resume,
     Retry,
     Scan,
@@ -134,66 +133,51 @@ def test_plaintext_update_at_a_server_is_reported():
     assert check_round([10, 10, 10], events=[scan]) == {"P8"}
 
 
+DOMINATED = [100, 10, 10]
+
+
 @pytest.mark.parametrize(
     ("kinds", "promises"),
     [
-        (["registration", "refusal"], set()),
-        (["refusal"], {"P7"}),
-        (["registration", "accept", "refusal"], {"P7", "acceptance"}),
-        (["registration", "other_refusal", "refusal"], {"P7"}),
+        (["accept", "refusal"], {"P7", "acceptance"}),
+        (["accept", "refusal", "retry", "commit"], {"P7"}),
+        (["other_refusal", "refusal"], {"P7"}),
+        (["refusal", "refusal"], set()),
+        (["refusal", "retry", "commit"], set()),
+        (["refusal", "retry", "refusal", "retry", "commit"], set()),
+        (["refusal", "commit"], {"P7"}),
+        (["refusal", "empty_round", "retry", "refusal"], {"P7"}),
+        (["refusal", "retry", "refusal", "commit"], {"P7"}),
+        (["refusal", "hidden_commit", "retry", "outcome"], {"P7"}),
     ],
 )
-def test_registration_justifies_only_the_refusal_of_an_update_that_is_not_accepted(kinds, promises):
-    fields = {"actor": "site-0", "sequence": 2, "finished_at": 3}
+def test_envelope_refusal_precedes_the_acceptance_and_is_final_until_a_retry(kinds, promises):
+    server = ModelServer()
+    for _ in range(2):
+        server.commit_version(submit_updates(server, DOMINATED), lambda *_: [])
+    update, *others = submit_updates(server, [100, 50, 50])
+    fields = {"actor": update.actor, "sequence": update.sequence}
     events = {
-        "registration": Registration(actor=OPERATOR, started_at=1, finished_at=2),
         "accept": Accept(**fields),
         "refusal": Outcome(**fields, refusal_reason="invalid_envelope"),
         "other_refusal": Outcome(**fields, refusal_reason="duplicate_update"),
-    }
-    update = Submit(**fields, base_version=0, example_counts={"encoder.text": 10})
-
-    assert check_round([10] * 3, events=[update, *map(events.get, kinds)]) == promises
-
-
-@pytest.mark.parametrize(
-    ("kinds", "promises"),
-    [
-        (["retry", "commit"], set()),
-        (["retry", "registration", "refusal", "retry", "commit"], set()),
-        (["refusal"], set()),
-        (["commit"], {"P7"}),
-        (["retry", "refusal"], {"P7"}),
-        (["retry", "registration", "refusal", "commit"], {"P7"}),
-        (["hidden_commit", "retry", "outcome"], {"P7"}),
-    ],
-)
-def test_envelope_refusal_is_final_until_the_site_submits_again(kinds, promises):
-    server = ModelServer()
-    update = server.submit_update(0, ["trunk"])
-    others = [server.submit_update(index, ["trunk"]) for index in (1, 2)]
-    fields = {"actor": update.actor, "sequence": update.sequence}
-    events = {
-        "registration": Registration(actor=OPERATOR),
-        "refusal": Outcome(**fields, refusal_reason="invalid_envelope"),
         "retry": Retry(**fields),
-        "outcome": Outcome(**fields, version_number=1, counted_blocks={"trunk"}),
+        "outcome": Outcome(**fields, version_number=3, counted_blocks={"trunk"}),
     }
-    for kind in ("registration", "refusal", *kinds):
+    for kind in kinds:
         if kind in events:
             server.record_event(events[kind])
-        elif kind == "commit":
-            server.commit_version([update, *others])
+        elif kind == "empty_round":
+            server.commit_version([])
+            server.fetch_version(update.actor)
         else:
             server.commit_version([update, *others])
-            del server.events[-4]  # the outcome of `update`
+            if kind == "hidden_commit":
+                del server.events[-4]  # the outcome of `update`
 
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 
     assert {violation.promise for violation in violations} == promises
-
-
-DOMINATED = [100, 10, 10]
 
 
 @pytest.mark.parametrize(

@@ -59,7 +59,6 @@ class Experiment:
         self.random = random.Random(self.plan.seed)
         self.required_version_count = 0  # to be committed while the current fault lasts
         self.extension_count = 0
-        self.added_site_count = 0
         self._reader = RecordReader(run_directory.record_directory, "site-*")
         self._step_reader = RecordReader(run_directory.record_directory, "continuous-*")
         self._observer_reader = RecordReader(run_directory.record_directory, OBSERVER)

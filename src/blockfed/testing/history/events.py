@@ -204,12 +204,6 @@ class Pause(BaseEvent):
     number: int  # of that round, or else of the latest version at the start
 
 
-class Registration(BaseEvent):
-    """The mask service's roster has grown so far that the scales have changed."""
-
-    kind: Literal["registration"] = "registration"
-
-
 class Rollback(BaseEvent):
     kind: Literal["rollback"] = "rollback"
     target: int
@@ -284,7 +278,6 @@ Event = Annotated[
     | Threshold
     | SealedLoss
     | Pause
-    | Registration
     | Rollback
     | Extension
     | Isolation

@@ -9,7 +9,6 @@ from blockfed.testing.history.events import (
     Accept,
     Fetch,
     Outcome,
-    Registration,
     Retry,
     Rollback,
     Submit,
@@ -103,7 +102,7 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
 
 
 def _may_refuse_envelope(history: History, key: UpdateKey, outcome: Outcome) -> bool:
-    """Only before its acceptance: after a change of the scales, or if it keeps holding a block."""
+    """Only before its acceptance, and only if its site keeps holding a block."""
     update, is_refused = history.updates[key], False
     masking: Submit | Retry = update  # precedes the masking that `outcome` refuses
     for event in itertools.takewhile(lambda event: event is not outcome, history.events):
@@ -115,12 +114,8 @@ def _may_refuse_envelope(history: History, key: UpdateKey, outcome: Outcome) -> 
             is_refused = True
         else:
             return False
-    overlaps_registration = any(
-        not (event.precedes(masking) or outcome.precedes(event))
-        for event in history.get_events(Registration)
-    )
     first_number = max(update.base_version, history.find_known_number(masking, key.site))
-    return overlaps_registration or any(
+    return any(
         may_exclude_update(history, number, block, update)
         for number in range(first_number, history.find_max_latest_number(outcome) + 1)
         for block in update.example_counts
