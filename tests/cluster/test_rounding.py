@@ -118,14 +118,3 @@ def test_float32_increment_is_not_taken_as_rounded(value):
     base = np.full(1000, value, np.float32)
 
     np.testing.assert_array_equal(round_base(base, base + 1), base)
-
-
-@pytest.mark.xfail(strict=True, reason="the deltas of release 0.3.0 include the bfloat16 rounding")
-def test_retry_across_the_upgrade_has_the_same_deltas():
-    """The update ID follows from the deltas."""
-    base, noise = np.random.default_rng(0).normal(size=(2, 2049)).astype(np.float32)
-    values = base.astype(bfloat16).astype(np.float32) + 1e-3 * noise
-    trained = values.astype(bfloat16).astype(np.float16)
-    base_of_release_030 = base.astype(np.float16).astype(np.float32)
-
-    assert np.array_equal(round_base(base, trained), base_of_release_030)

@@ -1,4 +1,4 @@
-"""Builds an earlier release from this repository's history."""
+"""Builds the previous release from this repository's history."""
 
 import shutil
 import subprocess
@@ -7,19 +7,17 @@ from pathlib import Path
 
 import pytest
 
-OLDEST_RELEASE = "0.2.0"  # that works with this one
-COMMITS = {"0.2.0": "2a565c7", "0.3.0": "81e6c34"}
-PROTOCOL_VERSIONS = {"0.2.0": 1, "0.3.0": 2}
+PREVIOUS_RELEASE = "0.3.1"
+COMMIT = "f8bb5e4"
 
 
-def write_previous_release(directory, release=OLDEST_RELEASE):
+def write_previous_release(directory):
     """Return a directory for PYTHONPATH. Skips the test if the release's commit is absent."""
-    commit = COMMITS[release]
     git, archive_path = ["git", "-C", Path(__file__).parents[2]], directory / "source.zip"
-    lookup = [*git, "cat-file", "-e", f"{commit}^{{commit}}"]
+    lookup = [*git, "cat-file", "-e", f"{COMMIT}^{{commit}}"]
     if not shutil.which("git") or subprocess.run(lookup, capture_output=True).returncode:
-        pytest.skip(f"needs commit {commit} of the git history")
-    subprocess.run([*git, "archive", "--output", archive_path, commit, "src"], check=True)
+        pytest.skip(f"needs commit {COMMIT} of the git history")
+    subprocess.run([*git, "archive", "--output", archive_path, COMMIT, "src"], check=True)
     shutil.unpack_archive(archive_path, directory)
     if compiler := shutil.which("cc"):  # without one, that release uses NumPy
         options = ["-shared", "-fPIC", "-O1", "-fwrapv", "-ffp-contract=off"]

@@ -13,7 +13,7 @@ from blockfed import Client
 TIMEOUT = 120
 ELEMENT_COUNT = 500_000
 BATCH_SIZE = 1024  # so that one round's 32 steps reach the default example threshold
-SCALES = {"old": 1, "old-batch": 2, "oldest": 4, "new": 4, "new-batch": 9}  # of the deltas
+SCALES = {"old": 1, "old-batch": 2, "new": 4, "new-batch": 9}  # of the deltas
 
 
 def create_federation(config_path, model_path, directory):

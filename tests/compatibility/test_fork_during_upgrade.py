@@ -9,11 +9,6 @@ from tests.control.harness import create_cluster, run_command
 from tests.faults.test_outdated_disks import erase_worker, read_health, read_identity, restore_disk
 from tests.support import run_blockfed, wait_until
 
-# An AssertionError is a timeout of `wait_until`, which is no expected failure.
-known_issue = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md"
-)
-
 
 def roll_back_majority(cluster):
     """Stop every node. Only the first replica keeps a confirmed setting."""
@@ -42,9 +37,9 @@ def roll_back_majority(cluster):
         (node.data_directory / "etcd/identity.json").write_bytes(identity.encode())
 
 
-@pytest.mark.parametrize("is_leader_upgraded", [True, pytest.param(False, marks=known_issue)])
+@pytest.mark.parametrize("is_leader_upgraded", [True, False])
 def test_leader_suspends_for_a_fork_during_an_upgrade(tmp_path, monkeypatch, is_leader_upgraded):
-    monkeypatch.setenv("PYTHONPATH", str(write_previous_release(tmp_path, "0.3.0")))
+    monkeypatch.setenv("PYTHONPATH", str(write_previous_release(tmp_path)))
     with create_cluster(tmp_path) as cluster:
         current, *others = cluster.replicas
         roll_back_majority(cluster)

@@ -1,4 +1,4 @@
-"""Masked sums with the sites and the mask nodes of release 0.3.0, which know no wide chunks."""
+"""Masked sums with the sites and the mask nodes of the previous release."""
 
 import os
 import subprocess
@@ -23,8 +23,8 @@ secure_aggregation = { enabled = true }
 UNIT = 2**-14 / 100  # of a delta with 100 examples, at the default weight limits
 
 
-def test_sums_of_both_widths_survive_a_void(tmp_path, tmp_path_factory, monkeypatch):
-    source = str(write_previous_release(tmp_path_factory.mktemp("source"), "0.3.0"))
+def test_sums_of_both_releases_survive_a_void(tmp_path, tmp_path_factory, monkeypatch):
+    source = str(write_previous_release(tmp_path_factory.mktemp("source")))
     inputs = write_init_inputs(tmp_path, CONFIG, {"weight": np.zeros(5000, np.float32)})
     with LocalCluster(*inputs, tmp_path, 1, 2) as cluster:
         *directories, old_directory = [cluster.enroll_site(f"site-{i}") for i in range(4)]

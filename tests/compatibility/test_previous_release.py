@@ -1,4 +1,4 @@
-"""The earlier releases' own sites and servers, together with those of this one."""
+"""The previous release's own sites and servers, together with those of this one."""
 
 import os
 import subprocess
@@ -10,18 +10,11 @@ import numpy as np
 import pytest
 
 from blockfed import Operator
-from blockfed.errors import ConfigurationError
-from blockfed.protocol.errors import RequestError
-from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
+from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.testing import LocalCluster
 from tests.compatibility import programs
-from tests.compatibility.previous_release import (
-    COMMITS,
-    OLDEST_RELEASE,
-    PROTOCOL_VERSIONS,
-    write_previous_release,
-)
+from tests.compatibility.previous_release import PREVIOUS_RELEASE, write_previous_release
 from tests.compatibility.programs import TIMEOUT
 from tests.support import run_blockfed, wait_until, write_init_inputs
 
@@ -34,19 +27,8 @@ blocks = [{ name = "shared", tensors = ["*"] }]
 
 
 @pytest.fixture(scope="module")
-def sources(tmp_path_factory):
-    """The package's directory by earlier release."""
-    return {r: str(write_previous_release(tmp_path_factory.mktemp("source"), r)) for r in COMMITS}
-
-
-@pytest.fixture(params=COMMITS)
-def release(request):
-    return request.param
-
-
-@pytest.fixture
-def previous_source(sources, release):
-    return sources[release]
+def previous_source(tmp_path_factory):
+    return str(write_previous_release(tmp_path_factory.mktemp("source")))
 
 
 @pytest.fixture
@@ -84,7 +66,7 @@ class Program:
     ids=["lossless", "int8"],
 )
 def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
-    tmp_path, monkeypatch, sources, release, previous_source, resources, settings, tolerance
+    tmp_path, monkeypatch, previous_source, resources, settings, tolerance
 ):
     weight = np.random.default_rng(0).normal(0, 0.02, programs.ELEMENT_COUNT).astype(np.float32)
     inputs = write_init_inputs(tmp_path, CONFIG + settings, {"weight": weight})
@@ -100,10 +82,12 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
             node = nodes[path.name] = NodeProcess([role, str(path)], path / "log.txt")
             resources.callback(node.kill)
             node.start()
-    site_releases = {name: release if "old" in name else RELEASE for name in programs.SCALES}
-    site_releases["oldest"] = OLDEST_RELEASE
+    site_releases = {
+        name: PREVIOUS_RELEASE if "old" in name else RELEASE for name in programs.SCALES
+    }
     for name, site_release in site_releases.items():
-        path, source = tmp_path / "sites" / name, sources.get(site_release)
+        path = tmp_path / "sites" / name
+        source = None if site_release == RELEASE else previous_source
         sites[name] = Program(resources, path, source, programs.train_in_rounds, path, tolerance)
     operator = resources.enter_context(Operator(directory))
 
@@ -126,41 +110,32 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         run_blockfed(*arguments, check=True, **options)
         return path.read_bytes()
 
-    expected_releases = dict.fromkeys(nodes, release)
+    expected_releases = dict.fromkeys(nodes, PREVIOUS_RELEASE)
     wait_until(lambda: get_releases() == expected_releases, TIMEOUT)
     wait_for_rounds(2)
-    assert release in run_blockfed("status", "--directory", directory, check=True).stdout
+    assert PREVIOUS_RELEASE in run_blockfed("status", "--directory", directory, check=True).stdout
     operator.pause_rounds(TIMEOUT)
     operator.pin_version(pinned_number := operator.get_status(TIMEOUT).latest.number, TIMEOUT)
     operator.resume_rounds(TIMEOUT)
-    # An export of release 0.2.0 lacks the version's metadata.
-    exported = export_version(pinned_number, env=os.environ | {"PYTHONPATH": sources["0.3.0"]})
+    exported = export_version(pinned_number, env=os.environ | {"PYTHONPATH": previous_source})
     # An old leader commands a new worker, and then a new leader commands an old one.
     status = operator.get_status(TIMEOUT)
     for name in ["worker-0", *sorted(status.replicas, key=status.leader.__eq__), "worker-1"]:
-        assert operator.get_status(TIMEOUT).feature_level == PROTOCOL_VERSIONS[release]
+        assert operator.get_status(TIMEOUT).feature_level == MIN_PROTOCOL_VERSION
         nodes[name].stop()
         nodes[name].start()
         expected_releases[name] = RELEASE
         wait_until(lambda: get_releases() == expected_releases, TIMEOUT)
         wait_for_rounds(3)
-        if name == status.leader and PROTOCOL_VERSIONS[release] < 2:
-            with pytest.raises(RequestError, match="needs feature level 2"):
-                operator.change_settings({"encodings.download": "int4"}, TIMEOUT)
-            with pytest.raises(RequestError, match="needs feature level 2"):
-                operator.change_settings({"blocks.shared.learning_rate": 2}, TIMEOUT)
-            with pytest.raises(ConfigurationError, match="needs feature level 2"):
-                operator.extend_model(*inputs, TIMEOUT)
     wait_until(lambda: operator.get_status(TIMEOUT).feature_level == PROTOCOL_VERSION, TIMEOUT)
     wait_for_rounds(5)
-    if settings:  # sites with protocol version 1 keep sending int8
+    if settings:
         operator.change_settings({"encodings.upload": None, "encodings.download": None}, TIMEOUT)
         wait_for_rounds(4)
         updates = operator.get_record(operator.get_status(TIMEOUT).latest.number).ledger.updates
-        assert {update.site: update.encoding.precision for update in updates} == {
-            name: "int8" if site_release == OLDEST_RELEASE else "float32"
-            for name, site_release in site_releases.items()
-        }
+        assert {update.site: update.encoding.precision for update in updates} == dict.fromkeys(
+            site_releases, "float32"
+        )
 
     sites_by_release = operator.get_status(TIMEOUT).sites_by_release
     assert {name: r for r, names in sites_by_release.items() for name in names} == site_releases
@@ -172,10 +147,10 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         assert "not persisted" not in site.read_log()
 
 
-def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, release, previous_source, resources):
+def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, previous_source, resources):
     tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
     config = CONFIG + 'model = { lookup_tables = ["0.weight"] }\n'
-    config += 'encodings = { upload = "int4", download = "int4" }'  # unknown to release 0.2.0
+    config += 'encodings = { upload = "int4", download = "int4" }'
     inputs = write_init_inputs(tmp_path, config, tensors)
     cluster = resources.enter_context(LocalCluster(*inputs, tmp_path, 1, 2, partitionable=False))
     sites = [
@@ -188,11 +163,11 @@ def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, release, previous
     losses, other_losses = ([float(line) for line in site.read_lines()[:4]] for site in sites)
     assert losses == pytest.approx(other_losses)
     assert all(loss > next_loss for loss, next_loss in pairwise(losses))
-    assert cluster.operator.get_status(TIMEOUT).sites_by_release == {release: ["a", "b"]}
+    assert cluster.operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}
 
 
 def test_old_sites_keep_training_in_both_loops_across_an_extension(
-    tmp_path, release, previous_source, resources
+    tmp_path, previous_source, resources
 ):
     tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
     # The ratio of the two sites' step counts depends on the machine's speed.
@@ -223,4 +198,4 @@ def test_old_sites_keep_training_in_both_loops_across_an_extension(
         wait_until(are_both_accepted, TIMEOUT)
         blocks = operator.get_record(cluster.close_round(TIMEOUT)).manifest.blocks
         assert {name: b.revision for name, b in blocks.items()} == {"shared": revision, "head": 0}
-    assert operator.get_status(TIMEOUT).sites_by_release == {release: ["a", "b"]}
+    assert operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}

@@ -12,7 +12,7 @@ from blockfed import RefusalReason, RequestError
 from blockfed.protocol.errors import ErrorCode
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import UpdateState, UpdateStatus
-from blockfed.protocol.versioning import PROTOCOL_VERSION
+from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 from blockfed.transport.framing import decode_error, decode_message
 from blockfed.transport.versioning import check_caller_version, check_server_version
 from tests.support import build_command
@@ -58,6 +58,17 @@ def test_later_caller_is_accepted_and_keeps_its_rate_limit():
     peer = check_caller_version(SITE, "protocol=7&release=3.1.0rc1&added=1")
     assert (peer.release, peer.protocol_version) == ("3.1.0rc1", 7)
     assert {peer} == {SITE}
+
+
+@pytest.mark.parametrize(("version", "release"), [(1, "0.2.0"), (2, "0.3.0")])
+def test_caller_before_the_previous_release_is_refused(version, release):
+    with pytest.raises(
+        RequestError, match=f"{release} .* upgrade it to blockfed {RELEASE}"
+    ) as raised:
+        check_caller_version(
+            Peer(Role.SITE, "old", "credential"), f"protocol={version}&release={release}"
+        )
+    assert raised.value.is_permanent
 
 
 def test_peers_without_a_version_get_a_permanent_error_that_names_the_upgrade(caplog):

@@ -51,7 +51,9 @@ def connect_stored_site(cluster, directory, name, credential_id):
     write_record(directory / "connection.json", connection.replace(replicas=replicas))
 
 
-@pytest.mark.parametrize("fixture_name", ["format-1", "release-0.2.0", "release-0.3.0"])
+@pytest.mark.parametrize(
+    "fixture_name", ["format-1", "release-0.2.0", "release-0.3.0", "release-0.3.1"]
+)
 def test_stored_directories_open_whole(tmp_path, fixture_name):
     """From 0.2.0 on, version 3 is right only if the update on the workers' disks counts too."""
     stored = extract_fixture(fixture_name, tmp_path / "stored")

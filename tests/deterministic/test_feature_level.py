@@ -21,22 +21,7 @@ from tests.deterministic.test_regressions import connect_operator, run_scenario
 from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, start_replicas
 
 
-@pytest.mark.parametrize(
-    "has_observations",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a leader of release 0.2.0 stores nothing about a lost worker",
-            ),
-        ),
-    ],
-    ids=["from 0.3.0", "from 0.2.0"],
-)
-def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(has_observations):
+def test_stopped_worker_holds_the_feature_level_until_it_is_revoked():
     async def scenario(simulation):
         cluster, auditor, level = simulation.cluster, simulation.auditor, PROTOCOL_VERSION - 1
         await simulation.wait_for_progress()
@@ -46,8 +31,6 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(has_observat
         await crash_replicas(cluster)
         values, images = copy_replicas(cluster)
         values[STATE_KEY] = auditor.state.replace(feature_level=level).encode()
-        if not has_observations:
-            values = {k: v for k, v in values.items() if not k.startswith(OBSERVATION_PREFIX)}
 
         await start_replicas(cluster, values, images)
         await simulation.wait_for_progress()
@@ -63,20 +46,8 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(has_observat
 
 @pytest.mark.parametrize(
     ("has_worker_list", "stopped_count"),
-    [
-        (False, 3),
-        (True, 1),
-        pytest.param(
-            False,
-            1,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="a snapshot of release 0.3.0 lists no workers",
-            ),
-        ),
-    ],
-    ids=["of 0.3.0", "of 0.3.1", "of 0.3.0, one late worker"],
+    [(False, 3), (True, 1)],
+    ids=["of 0.3.0", "of 0.3.1"],
 )
 def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(
     has_worker_list, stopped_count

@@ -10,8 +10,7 @@ import pytest
 from blockfed import Client
 from blockfed.errors import BlockfedError
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
-from blockfed.security.authority import CertificateAuthority, is_issued_by
-from blockfed.security.renewal import read_certificate
+from blockfed.security.authority import CertificateAuthority
 from blockfed.security.trust import read_trusted_pems
 from blockfed.server.deployment.nodes import ReplicaConfig
 from blockfed.site.attestation import read_attestation
@@ -85,16 +84,6 @@ def test_etcd_refuses_the_old_disk_and_admits_a_reissued_replica(rotated_cluster
         node.start()
     cluster.wait_until_ready(all_replicas=True)
     wait_until_refused(cluster, old_disk)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_release_030_would_sign_with_the_current_etcd_authority(rotated_cluster):
-    cluster, _ = rotated_cluster
-    directory = cluster.replicas[0].directory
-
-    issuer = read_certificate(directory / "etcd-authority", "ca.pem")  # the only one that it reads
-
-    assert is_issued_by(read_certificate(directory / "etcd-credentials"), issuer)
 
 
 def test_retirement_returns_once_every_replica_refuses_the_old_disk(own_rotated_cluster, caplog):

@@ -140,9 +140,9 @@ def test_site_of_the_previous_release_works_during_and_after_a_rotation(tmp_path
         operator.rotate_authority(TIMEOUT_SECONDS)
         wait_until(lambda: list_outdated_names(operator) == ["a"], TIMEOUT_SECONDS)
         assert subprocess.run(command, env=environment).returncode == 0
-        assert read_generation(site) == 0
 
-        run_command(cluster, "site", "refresh", site)
+        subprocess.run(build_command("site", "refresh", site), env=environment, check=True)
+        assert read_generation(site) == 1
         operator.retire_authority(TIMEOUT_SECONDS)
         wait_until(lambda: all(len(read_trusted_pems(n.directory)) == 1 for n in cluster.nodes))
         assert subprocess.run(command, env=environment).returncode == 0

@@ -5,7 +5,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 RELEASE = "0.4.0"
 # Raised by each release that adds a field, a code or an endpoint.
 PROTOCOL_VERSION = 4
-MIN_PROTOCOL_VERSION = 1  # of the callers and servers that this release works with
+MIN_PROTOCOL_VERSION = 3  # of the previous release, the oldest that this one works with
 
 # The release that sends no version, and what stands for its versions.
 UNVERSIONED_RELEASE = "0.1.0"
