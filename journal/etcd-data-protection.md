@@ -19,6 +19,14 @@ was 10 MiB after 25, 50, 72 and 94 MiB of writes. But the quota counts free page
 for good. The quota is therefore on top of the file's size at the start, and a member whose free pages have
 exhausted it restarts.
 
+### The first safe releases were wrong
+
+We took 3.4.38, 3.5.23 and 3.6.5 for safe. They rename the new file without a sync of its directory, so a power loss can
+bring back the old file, without the writes since. etcd's changelogs list that sync for 3.5.37, 3.6.18 and 3.7.5
+(#23096 to #23098). We checked `backend.go` at each tag: those three have it, and 3.4.45, 3.5.36, 3.6.17 and 3.7.4 do not.
+The loss was not reproduced. A sync by the replica after the request would leave a window, because etcd writes again
+before it replies. So the list of safe releases changed, and no 3.4 release is in it.
+
 ## Exit causes
 
 A substring anywhere in etcd's output used to invalidate the Raft log, and etcd logs the TLS server name of a

@@ -115,8 +115,8 @@ def test_later_discard_keeps_the_earlier_data(tmp_path):
 @pytest.mark.parametrize(
     ("version", "is_safe"),
     [
-        *((version, False) for version in ("", "3.4.16", "3.4.37", "3.5.22", "3.6.4")),
-        *((version, True) for version in ("3.4.38", "3.5.23", "3.5.30", "3.6.5", "3.7.0-rc.1")),
+        *((version, False) for version in ("", "3.4.16", "3.4.45", "3.5.36", "3.6.17", "3.7.4")),
+        *((version, True) for version in ("3.5.37", "3.5.40", "3.6.18", "3.7.5", "3.8.0")),
     ],
 )
 def test_only_fixed_releases_may_defragment(version, is_safe):

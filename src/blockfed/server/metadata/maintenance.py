@@ -1,7 +1,8 @@
 """Keeps the database file of a running etcd member within its quota.
 
-Before 3.4.38 and 3.5.23, a defragmentation can corrupt the database, so those releases never run
-one. They reuse the file's free pages, and their quota is on top of the file's size at the start.
+Before `_FIRST_SAFE_VERSIONS`, etcd does not sync the directory of a defragmented file, so a power
+loss can lose later writes. Those releases never defragment. They reuse the file's free pages, and
+their quota is on top of the file's size at the start.
 """
 
 import contextlib
@@ -20,7 +21,7 @@ logger = logging.getLogger(__name__)
 QUOTA_BYTES = 2 << 30
 MIN_RECLAIMABLE_BYTES = 64 << 20
 TURN_SECONDS = 60
-_FIRST_SAFE_VERSIONS: list[EtcdVersion] = [(3, 4, 38), (3, 5, 23), (3, 6, 5)]
+_FIRST_SAFE_VERSIONS: list[EtcdVersion] = [(3, 5, 37), (3, 6, 18), (3, 7, 5)]
 
 
 def is_defragmentation_safe(version: EtcdVersion) -> bool:
