@@ -1,8 +1,9 @@
-"""Undoing a step beyond `max_local_epochs` does not undo a part of an adapter's merge."""
+"""Edits beyond `max_local_epochs` never lift the limit, and count no step twice."""
 
 import pytest
 import torch
 
+from blockfed.errors import ConfigurationError
 from tests.torch_adapter.step_model import TIMEOUT
 from tests.torch_adapter.test_program_edits import (
     COUNTS,
@@ -13,69 +14,59 @@ from tests.torch_adapter.test_program_edits import (
 )
 
 
-def run_limited_round(tmp_path, model, edit_model, is_edit_in_step):
+def merge_adapter(model, index):
+    """The sum of the base and the adapter stays the same."""
+    if index % 4 == 1:
+        model.base.data += model.adapter.data
+        model.adapter.data.zero_()
+
+
+def merge_with_a_new_nonzero_adapter(model, index):
+    if index % 4 == 1:
+        new_values = 0.1 * torch.randn_like(model.adapter)
+        model.base.data += model.adapter.data - new_values
+        model.adapter.data.copy_(new_values)
+
+
+def update_teacher(model, index):
+    model.base.data[12:].lerp_(model.adapter.data[12:], 0.01)
+
+
+def train_round(model, training_round, edit_model, loop_kind):
     """Step `i` trains row `i` through master weights, and the limit is 3 steps."""
-    with EditFederation(tmp_path, model) as federation:
+    master = model.adapter.detach().clone().requires_grad_()
+    optimizer = torch.optim.SGD([master], lr=STEP_SIZE)
+    for index in range(10):
+        if loop_kind == "skips limited blocks" and training_round.limited_blocks:
+            break
+        master.data.copy_(model.adapter)
+        master.grad = torch.zeros_like(master)
+        master.grad[index] = -1
+        optimizer.step()
+        model.adapter.data.copy_(master)
+        if loop_kind == "edits before finish_step":
+            edit_model(model, index)
+        training_round.finish_step(COUNTS, example_count=34)
+        if loop_kind != "edits before finish_step":
+            edit_model(model, index)
+
+
+@pytest.mark.parametrize(
+    "edit_model", [merge_adapter, merge_with_a_new_nonzero_adapter, update_teacher]
+)
+@pytest.mark.parametrize("loop_kind", ["skips limited blocks", "edits before finish_step"])
+def test_edits_beyond_the_limit_raise_until_the_loop_follows_a_remedy(
+    tmp_path, edit_model, loop_kind
+):
+    with EditFederation(tmp_path, model := create_adapter_model()) as federation:
         federation.cluster.operator.change_settings({"training.max_local_epochs": 1}, TIMEOUT)
         with enter_round(model, federation.site_directory) as training_round:
-            master = model.adapter.detach().clone().requires_grad_()
-            optimizer = torch.optim.SGD([master], lr=STEP_SIZE)
-            for index in range(12):
-                master.grad = torch.zeros_like(master)
-                master.grad[index] = -1
-                optimizer.step()
-                model.adapter.data.copy_(master)
-                if is_edit_in_step:
-                    edit_model(index, master)
-                training_round.finish_step(COUNTS, example_count=34)
-                if not is_edit_in_step:
-                    edit_model(index, master)
-            model.adapter.data[-1] += STEP_SIZE
-            training_round.submit(COUNTS)
-        return {name: x.mean(1)[:12].round() for name, x in federation.commit_steps().items()}
+            train_round(model, training_round, edit_model, "edits after finish_step")
+            with pytest.raises(ConfigurationError, match="limited_blocks"):
+                training_round.submit(COUNTS)
+        with enter_round(model := create_adapter_model(), federation.site_directory) as next_round:
+            train_round(model, next_round, edit_model, loop_kind)
+            next_round.submit(COUNTS)
+        steps = sum(federation.commit_steps().values())
 
-
-@pytest.mark.parametrize("is_adapter_zero", [True, False])
-@pytest.mark.parametrize("is_edit_in_step", [False, True])
-def test_periodic_merges_count_no_step_twice(tmp_path, is_edit_in_step, is_adapter_zero):
-    def merge_adapter(index, master):
-        if index % 4 == 3:
-            model.base.data += model.adapter.data - start
-            model.adapter.data.copy_(start)
-            master.data.copy_(start)
-
-    start = (model := create_adapter_model(is_adapter_zero)).adapter.detach().clone()
-
-    steps = run_limited_round(tmp_path, model, merge_adapter, is_edit_in_step)
-
-    expected_steps = [int(x < 3 or (is_edit_in_step and x % 4 == 3)) for x in range(12)]
-    assert (steps["base"] + steps["adapter"]).tolist() == expected_steps
-
-
-@pytest.mark.parametrize("is_edit_in_step", [False, True])
-def test_update_of_a_teacher_does_not_lift_the_limit(tmp_path, is_edit_in_step):
-    def update_teacher(*_):
-        model.base.data.lerp_(model.adapter.data, 0.01)
-
-    model = create_adapter_model()
-
-    steps = run_limited_round(tmp_path, model, update_teacher, is_edit_in_step)
-
-    assert steps["adapter"].tolist() == [1] * 3 + [0] * 9
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_merge_with_a_new_nonzero_adapter_counts_no_step_twice(tmp_path):
-    def merge_adapter(index, master):
-        """The sum of the base and the adapter stays the same."""
-        if index % 4 == 3:
-            new_values = start + index * STEP_SIZE
-            model.base.data += model.adapter.data - new_values
-            model.adapter.data.copy_(new_values)
-            master.data.copy_(new_values)
-
-    start = (model := create_adapter_model(False)).adapter.detach().clone()
-
-    steps = run_limited_round(tmp_path, model, merge_adapter, is_edit_in_step=True)
-
-    assert set((steps["base"] + steps["adapter"]).tolist()) <= {0, 1}
+    assert steps.mean(1)[:12].round().tolist() == [1] * 3 + [0] * 9

@@ -114,11 +114,6 @@ def train_with_toggled_parameter(model, index):
     optimizer.step()
 
 
-def train_after_own_checkpoint(model, index):
-    model.rare.data[:index] = 1
-    train_step(model, index)
-
-
 def train_pruned_module(model, index):
     """The parameter has another name during the step."""
     prune.identity(model, "rare")
@@ -153,7 +148,6 @@ def train_teacher(model, index):
         lambda model, index: train_after_trial_steps(model, index, 1),
         lambda model, index: train_after_trial_steps(model, index, 4),
         train_with_two_optimizers,
-        train_after_own_checkpoint,
         train_teacher,
         train_pruned_module,
         train_after_untracked_reload,
@@ -164,7 +158,6 @@ def train_teacher(model, index):
         "meta-step",
         "rate-finder",
         "two-optimizers",
-        "checkpoint",
         "teacher",
         "prune",
         "data",
@@ -317,138 +310,6 @@ def test_every_rank_gets_the_progress_under_fsdp2_and_with_master_weights(federa
     torch.multiprocessing.spawn(run_rank, arguments, nprocs=2)
 
     assert federation.fetch_values("common", 3) == [2, 2, 0]
-
-
-def run_rank_with_trial_steps(rank, directory, site_directory, federation_directory):
-    join_process_group(rank, directory)
-    model = nn.parallel.DistributedDataParallel(StepModel())
-    loop = join_federation(model, site_directory, round_count=2, timeout=TIMEOUT)
-    for index, training_round in enumerate(loop):
-        train_after_trial_steps(model, index, 4)
-        training_round.submit(COUNTS)
-        if rank == 0:
-            torch.save(model.module.rare[:3].tolist(), directory / "values.pt")
-            with Operator(federation_directory) as operator:
-                operator.close_round(TIMEOUT)
-    distributed.destroy_process_group()
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="ranks agree only on two steps")
-def test_progress_returns_after_a_reload_on_several_ranks(federation, tmp_path):
-    arguments = tmp_path, federation.enroll_site(), federation.cluster.federation_directory
-
-    torch.multiprocessing.spawn(run_rank_with_trial_steps, arguments, nprocs=2)
-
-    assert torch.load(tmp_path / "values.pt") == [1, 1, 0]
-
-
-def set_rare_to_one(federation):
-    for _ in range(2):
-        with Client(federation.enroll_site()) as client:
-            base = client.fetch_version(timeout=TIMEOUT)
-            base.tensors["rare"][:] = 1
-            client.submit_update(base, base.tensors, {"rare": 1}, timeout=TIMEOUT)
-    federation.commit_updates(2)
-
-
-def train_edited_rounds(federation, edit_values, train_round=train_step):
-    """`rare` starts at 1. Return its first elements after the steps of two held rounds."""
-    set_rare_to_one(federation)
-    model = StepModel()
-    loop = join_federation(model, federation.enroll_site(), round_count=2, timeout=TIMEOUT)
-    for index, training_round in enumerate(loop):
-        edit_values(model.rare.data)
-        train_round(model, index)
-        values = model.rare[:4].tolist()
-        training_round.submit(COUNTS)
-        federation.commit_updates()
-    return values
-
-
-@pytest.mark.parametrize(
-    ("edit_values", "expected_values"),
-    [
-        pytest.param(lambda x: x[3:40].zero_(), [2, 2, 1, 0], id="pruning"),
-        pytest.param(lambda x: x[3:40].clamp_(max=0.5), [2, 2, 1, 0.5], id="clipping"),
-        pytest.param(lambda x: x[:40].mul_(2 / x[39]), [3, 3, 2, 2], id="normalization"),
-    ],
-)
-def test_progress_outlasts_an_edit_before_the_first_step(federation, edit_values, expected_values):
-    assert train_edited_rounds(federation, edit_values) == expected_values
-
-
-def test_progress_returns_after_a_reload_of_a_pruned_copy(federation):
-    values = train_edited_rounds(
-        federation, lambda x: x[3:40].zero_(), train_after_untracked_reload
-    )
-
-    assert values == [2, 2, 1, 0]
-
-
-@pytest.mark.parametrize(
-    ("first_values", "expected_values", "message"),
-    [
-        pytest.param([0.75, 0.75], [1, 1, 1], "replaces that change", id="older checkpoint"),
-        pytest.param([5, 5], [5, 5, 1], "could not observe", id="longer unobserved training"),
-    ],
-)
-def test_change_that_overlaps_the_progress_is_reported(
-    federation, caplog, first_values, expected_values, message
-):
-    model = StepModel()
-    loop = join_federation(model, federation.enroll_site(), timeout=TIMEOUT)
-    with contextlib.closing(loop):
-        training_round = next(loop)
-        train_step(model, 0)
-        train_step(model, 1)
-        training_round.submit(COUNTS)
-        federation.commit_updates()
-        next(loop)
-        model.rare.data[:2] = torch.tensor(first_values)
-        train_step(model, 2)
-
-        assert model.rare[:3].tolist() == expected_values
-        assert message in caplog.text
-
-
-@pytest.mark.parametrize(("has_sigterm", "value"), [(False, 0), (True, 0), (True, 3)])
-def test_progress_outlasts_an_edit_without_a_step(federation, has_sigterm, value):
-    set_rare_to_one(federation)
-    site_directory = federation.enroll_site()
-    for job_index in range(3):
-        model = StepModel()
-        loop = join_federation(model, site_directory, timeout=TIMEOUT)
-        with contextlib.suppress(SystemExit), contextlib.closing(loop):
-            training_round = next(loop)
-            model.rare.data[3:40] = value
-            if job_index != 1:
-                train_step(model, job_index)
-            elif has_sigterm:
-                terminate_and_wait()
-            training_round.submit(COUNTS)
-            federation.commit_updates()
-
-    assert model.rare[:4].tolist() == [2, 1, 2, value]
-
-
-def test_progress_returns_after_a_reload_of_part_of_a_block(cluster, enroll_site):
-    model, counts = MultimodalModel(), {"report": 16, "xray": 16}
-    layer = model.encoders["xray"][0]
-    cluster.close_round(TIMEOUT)
-    cluster.operator.change_settings({"modalities.xray.min_contributors": 2}, TIMEOUT)
-    with contextlib.closing(join_federation(model, enroll_site(), timeout=TIMEOUT)) as loop:
-        training_round = next(loop)
-        train_model(model, make_inputs())
-        training_round.submit(counts)
-        trained_weight = layer.weight.detach().clone()
-        cluster.close_round(TIMEOUT)
-        next(loop)
-        state = copy.deepcopy(layer.state_dict())
-        train_model(model, make_inputs())
-        layer.load_state_dict(state)
-        torch.optim.SGD(model.parameters(), lr=0).step()
-
-        assert torch.equal(layer.weight, trained_weight)
 
 
 def test_rounding_of_a_16_bit_job_is_not_carried_to_another_version(federation):

@@ -10,6 +10,7 @@ from prodigyopt import Prodigy
 from torch import distributed, nn
 
 from blockfed import BlockfedError
+from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, Settings
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation, register_load_hook
@@ -221,12 +222,9 @@ def train_unskippable_step(model, index):
 
 
 @pytest.mark.parametrize(
-    ("take_step", "step_count", "counted_step_count"),
-    [(train_step, 2, 2), (train_step, 3, 2), (train_unskippable_step, 3, 2)],
+    ("take_step", "step_count"), [(train_step, 2), (train_step, 3), (train_unskippable_step, 2)]
 )
-def test_limit_keeps_an_edit_after_the_last_step(
-    federation, set_limits, caplog, take_step, step_count, counted_step_count
-):
+def test_limit_keeps_an_edit_after_the_last_step(federation, set_limits, take_step, step_count):
     set_limits(common=1, rare=1)
     model, directory = StepModel(), federation.enroll_site()
     for training_round in join_federation(model, directory, round_count=1, timeout=TIMEOUT):
@@ -237,11 +235,8 @@ def test_limit_keeps_an_edit_after_the_last_step(
         training_round.submit(COUNTS)
         federation.commit_updates()
 
-    assert federation.fetch_values("common", counted_step_count + 1) == [
-        0.25
-    ] * counted_step_count + [0]
+    assert federation.fetch_values("common", 3) == [0.25, 0.25, 0]
     assert federation.fetch_values("rare", 3) == [1, 1, 0]
-    assert "'common' was edited" not in caplog.text
 
 
 def test_limit_keeps_a_permutation_after_the_last_step(federation, set_limits):
@@ -417,50 +412,31 @@ def train_step_by_hand(model, index):
     model.common.data[index] += 1
 
 
-UNKNOWN_OPTIMIZER = pytest.mark.xfail(strict=True, reason="undoing its steps may make it diverge")
-
-
-@pytest.mark.parametrize(
-    "take_step",
-    [
-        train_unskippable_step,
-        train_masters,
-        pytest.param(train_step_by_hand, marks=UNKNOWN_OPTIMIZER),
-    ],
-)
+@pytest.mark.parametrize("take_step", [train_unskippable_step, train_masters, train_step_by_hand])
 def test_edit_does_not_lift_the_limit_of_an_optimizer_that_cannot_skip(
     federation, set_limits, take_step
 ):
     set_limits(common=1, rare=1)
-    model = StepModel()
-    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
-        for index in range(3):
-            take_step(model, index)
-            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
-        model.common.data[3] = 7
-        training_round.submit(COUNTS)
-        break
+
+    submit_edit_after_limit(StepModel(), federation.enroll_site(), take_step)
     federation.commit_updates()
 
-    assert federation.fetch_values("common", 4) == [1, 1, 0, 7]
+    assert federation.fetch_values("common", 4) == [0.25, 0.25, 0, 0]
 
 
-def test_edit_that_lifts_the_limit_logs_a_warning(federation, set_limits, caplog):
-    set_limits(common=1, rare=1)
-    model = StepModel()
-    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
-        for index in range(3):
-            train_step_by_hand(model, index)
-            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
-        model.common.data[3] = 7
-        training_round.submit(COUNTS)
-        break
-    federation.commit_updates()
-
-    (record,) = (x for x in caplog.records if "was edited after its last step" in x.message)
-    assert record.levelname == "WARNING"
-    assert "block 'common'" in record.message
-    assert "beyond max_local_epochs=1" in record.message
+def submit_edit_after_limit(model, site_directory, take_step):
+    """The first job trains beyond the limit and gets an error. The second one follows it."""
+    for skips_limited_blocks in (False, True):
+        with contextlib.closing(join_federation(model, site_directory, timeout=TIMEOUT)) as loop:
+            training_round = next(loop)
+            for index in (0, 1, 2, 4095):
+                if not (skips_limited_blocks and training_round.limited_blocks):
+                    take_step(model, index)
+                    training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+            getattr(model, "module", model).common.data.clamp_(max=0.25)
+            error = pytest.raises(ConfigurationError, match="'common' changed beyond max_local")
+            with contextlib.nullcontext() if skips_limited_blocks else error:
+                training_round.submit(COUNTS)
 
 
 def test_steps_beyond_the_limit_do_not_raise_the_step_size_of_prodigy(federation, set_limits):
@@ -498,13 +474,7 @@ def run_unskippable_rank(rank, directory, site_directories):
         (nn.parallel.DistributedDataParallel(StepModel()), train_masters),
     ]
     for (model, take_step), path in zip(setups, site_directories, strict=True):
-        for training_round in join_federation(model, path, timeout=TIMEOUT):
-            for index in (0, 1, 2, 4095):
-                take_step(model, index)
-                training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
-            getattr(model, "module", model).common.data.clamp_(max=0.25)
-            assert training_round.submit(COUNTS) or rank
-            break
+        submit_edit_after_limit(model, path, take_step)
     distributed.destroy_process_group()
 
 

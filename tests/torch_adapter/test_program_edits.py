@@ -8,6 +8,7 @@ import torch
 from torch import nn
 
 from blockfed import Client
+from blockfed.errors import ConfigurationError
 from blockfed.testing import LocalCluster
 from blockfed.torch import (
     StaleWeightsError,
@@ -66,6 +67,12 @@ def merge_adapter(model, rows=slice(None), is_permanent=True):
 def enter_round(model, site_directory):
     with contextlib.closing(join_federation(model, site_directory, timeout=TIMEOUT)) as loop:
         yield next(loop)
+
+
+def expect_error_unless(is_resumed):
+    """Without `resume_progress`, the program must get an error that names that call."""
+    error = pytest.raises(ConfigurationError, match="resume_progress")
+    return contextlib.nullcontext() if is_resumed else error
 
 
 class EditFederation(contextlib.ExitStack):
@@ -202,12 +209,18 @@ def test_sigterm_keeps_the_pruning_of_a_vector(tmp_path):
     [(True, ONE_BLOCK), (False, ONE_BLOCK), (True, TWO_BLOCKS)],
     ids=["zero", "two-merges", "two-blocks"],
 )
-def test_held_adapter_counts_once_after_a_merge(tmp_path, is_adapter_zero, blocks):
-    with EditFederation(tmp_path, create_adapter_model(is_adapter_zero), 2, blocks) as federation:
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_held_adapter_counts_once_after_a_merge(tmp_path, is_adapter_zero, blocks, is_resumed):
+    with (
+        EditFederation(tmp_path, create_adapter_model(is_adapter_zero), 2, blocks) as federation,
+        expect_error_unless(is_resumed),
+    ):
         for is_held in (True, False):
             model = create_adapter_model()
             nn.init.normal_(model.adapter)  # unlike every version
             with enter_round(model, federation.site_directory) as training_round:
+                if is_resumed:
+                    training_round.resume_progress()
                 if not (is_held or is_adapter_zero):
                     merge_adapter(model)
                 take_steps(model.adapter, 3)
@@ -219,7 +232,7 @@ def test_held_adapter_counts_once_after_a_merge(tmp_path, is_adapter_zero, block
                 federation.submit_peer_update()
             steps = federation.commit_steps()
 
-    assert 2 * (steps["base"] + steps["adapter"]).mean() == pytest.approx(8, abs=0.05)
+        assert 2 * (steps["base"] + steps["adapter"]).mean() == pytest.approx(8, abs=0.05)
 
 
 def test_held_adapter_returns_after_a_reload_beside_its_frozen_base(tmp_path):
@@ -244,11 +257,15 @@ def create_layers_model():
     return model
 
 
-def run_two_rounds(tmp_path, model, train_round, blocks=ONE_BLOCK, dtype=torch.float32):
+def run_two_rounds(
+    tmp_path, model, train_round, blocks=ONE_BLOCK, dtype=torch.float32, is_resumed=False
+):
     """Return the site's steps by tensor. The first round is held."""
     with EditFederation(tmp_path, model, 2, blocks) as federation:
         for is_held in (True, False):
             with enter_round(model.to(dtype), federation.site_directory) as training_round:
+                if is_resumed:
+                    training_round.resume_progress()
                 train_round(is_held)
                 training_round.submit(COUNTS)
             if not is_held:
@@ -274,7 +291,10 @@ def take_module_steps(model, optimizers, step_count):
 
 
 @pytest.mark.parametrize(("optimizer_count", "later_step_count"), [(1, 4), (3, 4), (1, 0)])
-def test_reloaded_head_keeps_its_held_progress(tmp_path, caplog, optimizer_count, later_step_count):
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_reloaded_head_keeps_its_held_progress(
+    tmp_path, is_resumed, optimizer_count, later_step_count
+):
     def train_round(is_held):
         state = {name: model[name].detach().clone() for name in ("head", "bias")}
         take_module_steps(model, optimizers, 4)
@@ -287,15 +307,15 @@ def test_reloaded_head_keeps_its_held_progress(tmp_path, caplog, optimizer_count
     groups = [parameters[index::optimizer_count] for index in range(optimizer_count)]
     optimizers = [torch.optim.SGD(group, lr=STEP_SIZE) for group in groups]
 
-    steps = run_two_rounds(tmp_path, model, train_round)
+    with expect_error_unless(is_resumed):
+        steps = run_two_rounds(tmp_path, model, train_round, is_resumed=is_resumed)
 
-    head_steps = 4 + later_step_count
-    assert steps == {"encoder": 4 + head_steps, "head": head_steps, "bias": head_steps}
-    assert "not added again" not in caplog.text
+        head_steps = 4 + later_step_count
+        assert steps == {"encoder": 4 + head_steps, "head": head_steps, "bias": head_steps}
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the edit may be a merge")
-def test_reloaded_head_keeps_its_held_progress_beside_an_edit(tmp_path):
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_reloaded_head_keeps_its_held_progress_beside_an_edit(tmp_path, is_resumed):
     def train_round(is_held):
         head = model.head.detach().clone()
         take_module_steps(model, optimizers, 4)
@@ -307,10 +327,11 @@ def test_reloaded_head_keeps_its_held_progress_beside_an_edit(tmp_path):
     model = create_layers_model()
     optimizers = [torch.optim.SGD(model.parameters(), lr=STEP_SIZE)]
 
-    assert run_two_rounds(tmp_path, model, train_round)["head"] == 8
+    with expect_error_unless(is_resumed):
+        assert run_two_rounds(tmp_path, model, train_round, is_resumed=is_resumed)["head"] == 8
 
 
-def test_reset_of_some_rows_after_each_step_logs_no_lost_progress(tmp_path, caplog):
+def test_reset_of_some_rows_after_each_step_is_no_reload(tmp_path):
     def train_round(_is_held):
         start = model.table.detach().clone()
         for _ in range(4):
@@ -320,12 +341,12 @@ def test_reset_of_some_rows_after_each_step_logs_no_lost_progress(tmp_path, capl
     optimizers = [torch.optim.SGD((model := create_model(table=(16, 16))).parameters(), STEP_SIZE)]
 
     assert run_two_rounds(tmp_path, model, train_round) == {"table": round(8 * 4 * 15 / 256, 1)}
-    assert "not added again" not in caplog.text
 
 
 @pytest.mark.parametrize("is_adapter_zero", [False, True])
-def test_adapter_of_a_trained_base_counts_once(tmp_path, caplog, is_adapter_zero):
-    """After the merge, the adapter returns to the version twice."""
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_adapter_of_a_trained_base_counts_once(tmp_path, is_resumed, is_adapter_zero):
+    """After the merge, the adapter returns to its start twice."""
 
     def train_round(is_held):
         start = model.adapter.detach().clone()
@@ -339,8 +360,9 @@ def test_adapter_of_a_trained_base_counts_once(tmp_path, caplog, is_adapter_zero
     model = create_adapter_model(is_adapter_zero).requires_grad_()
     optimizers = [torch.optim.SGD(model.parameters(), lr=STEP_SIZE)]
 
-    assert run_two_rounds(tmp_path, model, train_round) == {"base": 10 + 8, "adapter": 1}
-    assert "not added again" in caplog.text
+    with expect_error_unless(is_resumed):
+        steps = run_two_rounds(tmp_path, model, train_round, is_resumed=is_resumed)
+        assert steps == {"base": 10 + 4, "adapter": 4 + 1}
 
 
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])

@@ -4,13 +4,26 @@ import contextlib
 
 import pytest
 import torch
+from torch import distributed
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import Shard
 
 from blockfed.site.policy import PolicyError
 from blockfed.torch import join_federation
+from blockfed.torch.arrays import get_local_values
 from blockfed.torch.progress import ProgressStore
 from blockfed.torch.termination import EXIT_STATUS
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
 from tests.torch_adapter.test_continuous import join_site
+from tests.torch_adapter.test_continuous_processes import join_process_group
+from tests.torch_adapter.test_program_edits import COUNTS as EDIT_COUNTS
+from tests.torch_adapter.test_program_edits import (
+    STEP_SIZE,
+    EditFederation,
+    create_model,
+    enter_round,
+    take_module_steps,
+)
 from tests.torch_adapter.test_resume import run_job, run_round
 from tests.torch_adapter.test_termination import (
     start_process,  # noqa: F401
@@ -35,18 +48,10 @@ def train_common_block(model, training_round, index):
     torch.optim.SGD([{"params": [model.common]}, decayed_group], lr=1).step()
 
 
-def train_after_reset(model, training_round, index):
-    """Beside another edit, a reset does not get the held progress again."""
-    train_step(model, index)
-    with torch.no_grad():
-        model.rare.zero_()
-        model.common.add_(0.5)
-    train_step(model, index)
-
-
 def train_and_reset_held_element(model, training_round, index):
     train_step(model, index)
     model.rare.data[0] = 0
+    training_round.finish_step(COUNTS, example_count=1)
 
 
 def train_against_held_element(model, training_round, index):
@@ -57,7 +62,9 @@ def train_against_held_element(model, training_round, index):
 
 
 def train_by_hand(model, training_round, index):
+    """It replaces the held progress."""
     model.rare.data[index] += 1
+    training_round.finish_step(COUNTS, example_count=1)
 
 
 def terminate_round(site_directory, train, index):
@@ -101,7 +108,13 @@ def read_record(site_directory):
 
 @pytest.mark.parametrize(
     ("train", "expected_value"),
-    [(skip_round, 0), (train_round, 0.5), (train_after_reset, 0.5), (train_by_hand, 0.5)],
+    [
+        (skip_round, 0),
+        (train_round, 0),
+        (train_against_held_element, 0),
+        (train_and_reset_held_element, 0),
+        (train_by_hand, 0.5),
+    ],
 )
 def test_held_progress_expires_after_sigterm(
     federation, site_directory, run_terminated_round, train, expected_value
@@ -110,28 +123,6 @@ def test_held_progress_expires_after_sigterm(
     expire_progress(federation)
 
     assert run_job(site_directory).rare[:2].tolist() == [0, expected_value]
-
-
-@pytest.mark.parametrize(
-    ("train", "expected_value"),
-    [
-        (train_against_held_element, -0.5),
-        pytest.param(
-            train_and_reset_held_element,
-            0,
-            marks=pytest.mark.xfail(
-                raises=AssertionError, strict=True, reason="resets are detected for whole tensors"
-            ),
-        ),
-    ],
-)
-def test_only_a_step_to_the_base_value_is_carried_after_sigterm(
-    federation, site_directory, run_terminated_round, train, expected_value
-):
-    run_terminated_round(train)
-    expire_progress(federation)
-
-    assert run_job(site_directory).rare[:2].tolist() == [expected_value, 0.5]
 
 
 def test_expired_block_without_later_training_is_not_carried(
@@ -145,9 +136,9 @@ def test_expired_block_without_later_training_is_not_carried(
 
 
 @pytest.mark.parametrize(
-    ("is_expired", "expected_values"), [(False, [0.5, 0.5, 0.5]), (True, [0, 0.25, 0.25])]
+    ("is_expired", "expected_values"), [(False, [0.5, 0.5, 0.5]), (True, [0, 0, 0])]
 )
-def test_terminated_jobs_of_one_round_keep_their_steps_apart_from_held_progress(
+def test_steps_of_terminated_jobs_count_or_expire_with_the_held_progress(
     federation, site_directory, run_terminated_round, is_expired, expected_values
 ):
     for index, train in enumerate([train_round, train_round, skip_round], 1):
@@ -159,8 +150,8 @@ def test_terminated_jobs_of_one_round_keep_their_steps_apart_from_held_progress(
     federation.submit_rare_update()
     federation.commit_updates(2)
 
-    assert record.kept_examples["rare"] == {"rare": 1}
-    assert record.trained_examples["rare"] == {"rare": 110}
+    assert record.kept_examples["rare"] == {"rare": 111}
+    assert not record.trained_examples["rare"]
     assert federation.fetch_values("rare", 3) == expected_values
 
 
@@ -172,19 +163,54 @@ def test_held_progress_of_a_changed_block_is_dropped_after_sigterm(
         federation.submit_rare_update()
     federation.commit_updates(2)
 
-    assert run_job(site_directory).rare[:2].tolist() == [0, 0.5]
+    assert not run_job(site_directory).rare[:2].any()
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the snapshot has overwritten the held values"
-)
-def test_held_progress_expires_after_an_unsent_continuous_update(federation, site_directory):
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_held_progress_expires_after_an_unsent_continuous_update(
+    federation, site_directory, is_expired
+):
     policy = (policy_path := site_directory / "policy.toml").read_text()
     policy_path.write_text('allowed_metrics = ["loss"]\n')
     with contextlib.suppress(PolicyError), join_site(model := StepModel(), site_directory) as site:
         train_steps(site, model, [1])
         site.record_metrics({"accuracy": 1})
     policy_path.write_text(policy)
-    expire_progress(federation)
+    if is_expired:
+        expire_progress(federation)
 
-    assert run_job(site_directory).rare[:2].tolist() == [0, 0.5]
+    assert run_job(site_directory).rare[:2].tolist() == ([0, 0] if is_expired else [1, 1])
+
+
+def terminate_sharded_round(rank, directory, site_directory, shard_axis):
+    """Each step is followed by a reset of the first rank's rows, or by a reload of all columns."""
+    join_process_group(rank, directory)
+    model, mesh = create_model(table=(16, 16)), distributed.init_device_mesh("cpu", (2,))
+    fully_shard(model, mesh=mesh, shard_placement_fn=lambda _: Shard(shard_axis))
+    with contextlib.suppress(SystemExit), enter_round(model, site_directory) as training_round:
+        start = get_local_values(model.table).clone()
+        for _ in range(4):
+            take_module_steps(model, [torch.optim.SGD(model.parameters(), STEP_SIZE)], 1)
+            if rank == 0 or shard_axis == 1:
+                get_local_values(model.table).copy_(start)
+            training_round.finish_step(EDIT_COUNTS, example_count=1)
+        terminate_and_wait()
+    distributed.destroy_process_group()
+
+
+@pytest.mark.parametrize("shard_axis", [0, 1])
+def test_no_part_of_dropped_held_progress_is_sent_after_sigterm_under_fsdp2(tmp_path, shard_axis):
+    with EditFederation(tmp_path, model := create_model(table=(16, 16)), 2) as federation:
+        with enter_round(model, federation.site_directory) as training_round:
+            take_module_steps(model, [torch.optim.SGD(model.parameters(), STEP_SIZE)], 8)
+            training_round.submit(EDIT_COUNTS)
+        federation.commit_steps()  # holds the block
+        arguments = tmp_path, federation.site_directory, shard_axis
+        torch.multiprocessing.spawn(terminate_sharded_round, arguments, nprocs=2)
+        federation.cluster.operator.change_settings({"rounds.min_contributors": 1}, TIMEOUT)
+        federation.submit_peer_update()
+        federation.commit_steps()
+
+        with enter_round(model, federation.site_directory) as training_round:
+            assert training_round.submit(EDIT_COUNTS) is None
+        assert federation.commit_steps()["table"].abs().max() < 0.01

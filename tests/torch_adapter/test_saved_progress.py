@@ -116,7 +116,8 @@ def test_exception_in_a_round_keeps_held_progress_out_of_the_unsubmitted_file(fe
         next(loop)
         train_step(model, 1)
 
-    assert load_file(site_directory / "unsubmitted.safetensors")["rare"][:3].tolist() == [0, 1, 0]
+    tensors = load_file(site_directory / "unsubmitted.safetensors")
+    assert (tensors["common"][:3].tolist(), tensors["rare"].any()) == ([1, 1, 0], False)
     assert commit_saved_progress(federation, site_directory, 2) == ([1, 0], [1, 0])
 
 

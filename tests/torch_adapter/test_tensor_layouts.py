@@ -2,9 +2,9 @@
 
 import pytest
 import torch
+from blockfed.torch.reload_log import ReloadLog
 from torch import nn
 
-from blockfed.torch.reload_log import ReloadLog
 from blockfed.torch.validation_backup import ValidationBackup
 
 TENSORS = {

@@ -12,7 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import SupportsFloat
 
-from torch import Tensor, nn
+from torch import nn
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
@@ -25,17 +25,12 @@ from blockfed.site.rounds import UploadTimer
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.declaration import BlockSelector
-from blockfed.torch.deferred_progress import DeferredProgress
 from blockfed.torch.evaluation_state import advance_in_training_mode, use_training_mode
-from blockfed.torch.examples import Counts, StepExamples, convert_step_examples, subtract_counts
-from blockfed.torch.excess_steps import ExcessStepReverter
+from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.gradients import is_capturing_graph
-from blockfed.torch.held_blocks import (
-    add_omitted_blocks,
-    add_trained_blocks,
-    log_drop,
-)
+from blockfed.torch.held_blocks import add_omitted_blocks, log_drop
+from blockfed.torch.held_restore import HeldRestore, HeldValues
 from blockfed.torch.limits import IterateCopies, TrainingLimiter
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.outbox_write import OutboxWrite
@@ -64,6 +59,7 @@ def join_federation(
     *,
     round_count: int | None = None,
     timeout: float | None = None,
+    unchecked_tensors: Collection[str] = (),
 ) -> Generator["TrainingRound", None, None]:
     """Load each new version into `model`, in place, and yield a round in which to train it.
 
@@ -75,13 +71,19 @@ def join_federation(
     Each wait for the cluster retries through outages, and raises TimeoutError after `timeout`
     seconds. That includes the wait for a round to close.
 
+    `unchecked_tensors` has glob patterns of parameters that the check for stale weights skips.
+
     In a process group, as under DDP or FSDP2, every rank runs the loop and makes each call in it.
     """
     if round_count is not None and round_count < 0:
         raise ValueError(f"{round_count=} must not be negative")
     end_failed_run(site_directory)
     run_rounds = functools.partial(
-        _run_rounds, site_directory=site_directory, round_count=round_count, timeout=timeout
+        _run_rounds,
+        site_directory=site_directory,
+        round_count=round_count,
+        timeout=timeout,
+        unchecked_tensors=unchecked_tensors,
     )
     group = find_process_group(model)
     if is_sharded_module(model) or (group and wait_for_ranks(group, site_directory)):
@@ -94,7 +96,11 @@ def join_federation(
 
 
 def _run_rounds(
-    model: nn.Module, site_directory: str | Path, round_count: int | None, timeout: float | None
+    model: nn.Module,
+    site_directory: str | Path,
+    round_count: int | None,
+    timeout: float | None,
+    unchecked_tensors: Collection[str],
 ) -> Generator["TrainingRound", None, None]:
     resources = contextlib.ExitStack()
     with termination.watch_loop(resources.close), resources:
@@ -103,6 +109,7 @@ def _run_rounds(
         selector = resources.enter_context(contextlib.closing(BlockSelector()))
         session = SiteSession(model, client, selector, timeout)
         resources.callback(session.stop_sampling)
+        session.revert_check.exclude_tensors(session.binding, unchecked_tensors)
         resources.enter_context(session.progress_store.track_job())
         resources.enter_context(freeze_layers(model, find_frozen_layers(session.binding)))
         progress = RoundProgress(session)
@@ -168,10 +175,8 @@ class TrainingRound:
         self._resumption.restore_examples(self._limiter.examples)
         session.load_version(base)
         self._steps = StepTracker(session.binding.model)
-        self._reverter = ExcessStepReverter(session.binding.model, self._steps)
-        self._progress = DeferredProgress(
-            session, self._resumption, base.tensors, self._limiter.examples, self._steps
-        )
+        values = HeldValues(session, self._resumption, base.tensors, self._limiter.examples)
+        self._held = HeldRestore(self._model, self._steps, values)
         session.selector.start_round(session.binding)
         self._private_steps: _PrivateStepObserver | None = _PrivateStepObserver(session)
         self._training_started_at = time.monotonic()
@@ -186,6 +191,15 @@ class TrainingRound:
         """The blocks that have reached `max_local_epochs`, whose further steps are left out."""
         return frozenset(self._limiter.limited_blocks)
 
+    @use_training_mode
+    def resume_progress(self) -> None:
+        """Give the held blocks their uncounted training now, not at the first optimizer step.
+
+        Call it after evaluating the version, and before you edit, copy or checkpoint the module.
+        """
+        self._get_base()
+        self._held.resume_progress()
+
     def finish_step(
         self, example_counts: Mapping[str, int], *, example_count: StepExamples
     ) -> None:
@@ -194,12 +208,9 @@ class TrainingRound:
         `example_counts` is as in `submit`. `example_count` gives this step's examples: one number
         for every modality, or a mapping by modality or block.
         """
-        if not self._has_offered_training and self._reverter.revert_step():
-            self._record_revert()
         if due_blocks := self._count_step(example_counts, example_count):
-            self._progress.restore_remainder(due_blocks)  # a scaler may have skipped every step
-            self._iterates.save_iterates(paths := self._limit_blocks(due_blocks))
-            self._reverter.save_values(paths)
+            self._held.restore_blocks(due_blocks)  # a scaler may have skipped every step
+            self._iterates.save_iterates(self._limit_blocks(due_blocks))
 
     @use_training_mode
     def submit(
@@ -227,7 +238,7 @@ class TrainingRound:
         session.client.record_training(started_at - self._training_started_at)
         self._training_started_at = started_at
         self._iterates.restore_iterates(self._restore_limited_blocks())
-        self._progress.restore_remainder()
+        self._held.restore_locally()
         resumption, examples = self._resumption, self._limiter.examples
         update = session.prepare_update(
             base,
@@ -282,16 +293,13 @@ class TrainingRound:
         self._example_counts = dict(example_counts)
         return self._limiter.find_due_blocks(self._resumption.kept_blocks.count_held_rounds(base))
 
-    def _record_revert(self) -> None:
-        self._session.revert_check.record_progress(set(self.limited_blocks))
-
     def _limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
         self._limiter.record_limit_checksums(due_blocks)
         return self._limiter.limit_blocks(due_blocks)
 
     def _get_masked_blocks(self) -> frozenset[str]:
         """A rank that skipped steps alone would diverge from the others."""
-        is_training = not (self._has_offered_training or self._progress.is_ignoring_steps)
+        is_training = not (self._has_offered_training or self._held.is_ignoring_steps)
         return self.limited_blocks if is_training else frozenset()
 
     def _restore_limited_blocks(self) -> set[str]:
@@ -309,7 +317,7 @@ class TrainingRound:
             write = OutboxWrite(session, update, arrays, offered, omitted)
             if submission := write.wait_until_done(session.timeout, is_interrupted):
                 self._has_offered_training = self._has_upload = True
-                self._progress.discard_progress()
+                self._held.close()
                 self._loop_progress.record_offer(submission, offered, omitted)
         try:
             return write.result.result()
@@ -326,7 +334,7 @@ class TrainingRound:
                     self._loop_progress.copy_progress()
             elif not (self._has_completed_submit or self._has_upload):
                 self._session.revert_check.verify(self._session.binding)  # a file cannot show that
-                self._save_unsubmitted_training(self._progress.subtract_progress())
+                self._save_unsubmitted_training(self._held.restored_blocks)
         except StaleWeightsError as error:
             logger.warning("the round's training is dropped: %s", error)
         finally:
@@ -335,8 +343,7 @@ class TrainingRound:
     def _close_round(self) -> None:
         self._base = self._private_steps = self._submission = None
         self._steps.close()
-        self._reverter.close()
-        self._progress.close()
+        self._held.close()
         self._loop_progress.release_version()
         del self._resumption
 
@@ -370,7 +377,7 @@ class TrainingRound:
         if session.privacy:
             session.privacy.guard.verify_tensors()
         self._restore_limited_blocks()
-        self._progress.restore_remainder(is_interrupted=True)
+        self._held.restore_locally()
         session.revert_check.verify(session.binding)
         counts = dict.fromkeys(session.trainable_blocks, 1)
         if self._example_counts:
@@ -382,54 +389,29 @@ class TrainingRound:
             explicit_blocks | resumption.blocks,
         )
         omitted = resumption.build_omitted_progress(resumption.blocks - blocks)
-        progress = self._build_interrupted_progress(base, blocks, counts, explicit_blocks)
+        kept = replace(resumption.kept_blocks)
+        kept.discard_blocks(resumption.blocks - blocks)
+        progress = kept.build_unsent_progress(
+            base.id,
+            base.tensors,
+            schema := session.binding.schema,
+            select_tensors(session.binding, blocks, TensorKind.PARAMETER),
+            self._limiter.examples.list_block_counts(),
+            resumption.step_count + self._steps.step_count,
+        )
         if progress.has_nan_values:
             logger.warning("the round's training is dropped: it has NaN values")
             return
-        schema = session.binding.schema
         self._loop_progress.replace_progress(add_omitted_blocks(progress, omitted, schema))
         if ambiguous_blocks:
-            names = session.binding.get_tensors(session.binding.shared_blocks - ambiguous_blocks)
-            self._save_unsubmitted_training({x: convert_to_tensor(base.tensors[x]) for x in names})
+            self._save_unsubmitted_training(session.binding.shared_blocks - ambiguous_blocks)
 
-    def _build_interrupted_progress(
-        self, base: Version, blocks: set[str], counts: Counts, explicit_blocks: Collection[str]
-    ) -> SavedProgress:
-        """A kept block's snapshot is its held progress, so no later job carries that progress."""
-        session, resumption = self._session, self._resumption
-        kept = replace(resumption.kept_blocks)
-        kept.discard_blocks(resumption.blocks - blocks)
-        held_values, held_examples = resumption.select_held_progress()
-        held_names = self._progress.list_names_with_progress() & held_values.keys()
-
-        def read_snapshot(name: str) -> Tensor:
-            if name in held_names:
-                return held_values[name].to(session.binding.tensors[name].dtype)
-            return convert_to_tensor(base.tensors[name])
-
-        trained_blocks = blocks.difference(kept.blocks)
-        if kept.blocks:
-            kept_counts = {block: counts[block] for block in kept.blocks}
-            trained_blocks |= session.select_trained_blocks(
-                read_snapshot, kept_counts, {*explicit_blocks, *resumption.list_unmerged_blocks()}
-            )[0]
-        values = select_tensors(session.binding, blocks, TensorKind.PARAMETER)
-        names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
-        examples = self._limiter.examples.list_block_counts()
-        return add_trained_blocks(
-            kept.build_progress(base.id, values, held_examples),
-            trained_blocks,
-            {name: read_snapshot(name) for name in names},
-            {x: subtract_counts(examples[x], held_examples.get(x, {})) for x in blocks},
-            resumption.step_count - kept.step_count + self._steps.step_count,
-        )
-
-    def _save_unsubmitted_training(self, replacements: Mapping[str, Tensor]) -> None:
+    def _save_unsubmitted_training(self, omitted_blocks: Collection[str]) -> None:
         save_unsubmitted_training(
             self._session.binding,
             self._get_base(),
             self._session.client.directory,
-            replacements,
+            omitted_blocks,
             self._steps.step_count,
             self._info.status.max_staleness,
         )

@@ -8,9 +8,11 @@ from torch import Tensor
 
 from blockfed.client.version_cache import Version
 from blockfed.model.manifest import VersionId
-from blockfed.model.schema import Schema, format_names
+from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
+from blockfed.torch.arrays import convert_to_tensor
+from blockfed.torch.binding import Arrays
 from blockfed.torch.examples import Counts
 from blockfed.torch.progress import KeptBlock, ProgressRecord, SavedProgress, select_blocks
 from blockfed.torch.session import Update
@@ -100,6 +102,33 @@ class KeptBlocks:
             kept_examples={name: examples.get(name, {}) for name in self.blocks},
         )
         return SavedProgress(record, dict(values), {})
+
+    def build_unsent_progress(
+        self,
+        base: VersionId,
+        base_arrays: Arrays,
+        schema: Schema,
+        values: Mapping[str, Tensor],
+        examples: Mapping[str, Counts],
+        step_count: int,
+    ) -> SavedProgress:
+        """`values` have all the training since `base`, of these blocks and others, in no update.
+
+        A kept block stays whole, so its later steps count or expire with its earlier ones.
+        """
+        blocks = {schema.tensors[name].block for name in values}.difference(self.blocks)
+        snapshot = {
+            name: convert_to_tensor(base_arrays[name])
+            for name in values
+            if (x := schema.tensors[name]).block in blocks and x.kind is TensorKind.PARAMETER
+        }
+        return add_trained_blocks(
+            self.build_progress(base, values, examples),
+            blocks,
+            snapshot,
+            {block: examples[block] for block in blocks & examples.keys()},
+            step_count - self.step_count,
+        )
 
 
 def add_trained_blocks(

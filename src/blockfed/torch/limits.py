@@ -12,6 +12,7 @@ from typing import Any
 
 from torch import Tensor, nn
 
+from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.counts import add_modality_counts, list_explicit_blocks
@@ -129,14 +130,13 @@ class TrainingLimiter:
                 continue
             if self._checksums[block] == self._compute_checksums(block):
                 continue
-            self._exceeded_blocks.remove(block)
             if self._checksums[block] != self._limit_checksums[block]:  # steps were not skipped
-                logger.warning(
-                    "block %r was edited after its last step, so it is submitted as it is, with "
-                    "its training beyond %s; a loop can skip the blocks in limited_blocks",
-                    block,
-                    self.limited_blocks[block],
+                raise ConfigurationError(
+                    f"block {block!r} changed beyond {self.limited_blocks[block]} and was edited "
+                    "after the last finish_step, so nothing is sent; stop training the blocks in "
+                    "training_round.limited_blocks, or make each step's edits before finish_step"
                 )
+            self._exceeded_blocks.remove(block)
 
     def restore_blocks(self) -> set[str]:
         """Undo the training beyond each limit, and return the paths of the restored parameters."""

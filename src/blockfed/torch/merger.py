@@ -391,19 +391,14 @@ class Merger:
         """No update has the snapshot, so all of the training since the base can be carried."""
         assert self._unsent_progress is not None
         session, (kept, trained_blocks, examples, step_count) = self._session, self._unsent_progress
-        if is_live:
-            trained_blocks = trained_blocks | self._find_carried_blocks()
-            examples = {x: self._example_counter.get_total_counts(x) for x in trained_blocks}
-            step_count += self._step_count
         blocks = trained_blocks.union(kept.blocks)
-        names = select_tensors(session.binding, trained_blocks, TensorKind.PARAMETER)
-        base = self._open_base()
-        progress = add_trained_blocks(
-            kept.build_progress(self.base.id, self._select_values(blocks, is_live), {}),
-            trained_blocks,
-            {name: convert_to_tensor(base[name]) for name in names},
-            examples,
-            step_count - kept.step_count,
+        if is_live:
+            blocks |= self._find_carried_blocks()
+            examples = {block: self._example_counter.get_total_counts(block) for block in blocks}
+            step_count += self._step_count
+        values = self._select_values(blocks, is_live)
+        progress = kept.build_unsent_progress(
+            self.base.id, self._open_base(), session.binding.schema, values, examples, step_count
         )
         if self._copied_blocks & blocks:
             try:

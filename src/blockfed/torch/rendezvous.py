@@ -15,8 +15,8 @@ from torch.nn.parallel import DistributedDataParallel
 from blockfed.errors import ConfigurationError
 from blockfed.site.tensor_names import COMPILED_COMPONENT
 from blockfed.torch.calls import observe_calls
-from blockfed.torch.deferred_progress import DeferredProgress
 from blockfed.torch.group_pool import get_store
+from blockfed.torch.held_restore import HeldRestore
 
 RENDEZVOUS_SECONDS = 20
 POLL_SECONDS = 0.05
@@ -99,7 +99,7 @@ def run_single_rank(
         stack.callback(observe_calls(check))
         stack.enter_context(check.count_broadcasts())
         for training_round in rounds:
-            check.start_round(training_round._progress)
+            check.start_round(training_round._held)
             yield training_round
 
 
@@ -109,7 +109,7 @@ class _BroadcastCheck:
     def __init__(self, model: nn.Module, group: Any) -> None:
         self._parameter_ids = {id(value) for value in model.parameters() if value.requires_grad}
         self._groups: set[Any] = {group, distributed.group.WORLD}
-        self._progress: DeferredProgress | None = None  # until the round's first forward pass
+        self._held: HeldRestore | None = None  # until the round's first forward pass
         self._min_collective_count = 0
         self._element_count = sum(x.numel() for x in model.parameters() if x.requires_grad)
         self._broadcast_element_count = 0  # in this round
@@ -131,26 +131,27 @@ class _BroadcastCheck:
         finally:
             group_type.broadcast = broadcast
 
-    def start_round(self, progress: DeferredProgress) -> None:
-        self._progress, self._broadcast_element_count = progress, 0
+    def start_round(self, held: HeldRestore) -> None:
+        self._held, self._broadcast_element_count = held, 0
         self._min_collective_count = self._count_collectives() + len(self._parameter_ids)
 
     def start_call(self, module: nn.Module) -> None:
         module = getattr(module, COMPILED_COMPONENT, module)
         if (
-            self._progress is None
+            self._held is None
             or not isinstance(module, DistributedDataParallel)
             or self._parameter_ids.isdisjoint(map(id, module.parameters()))
         ):
             return
         has_all_elements = self._broadcast_element_count >= self._element_count
-        if not has_all_elements or self._count_collectives() < self._min_collective_count:
+        has_version = has_all_elements and self._count_collectives() >= self._min_collective_count
+        if not has_version or self._held.restored_blocks:  # they may have followed the broadcast
             raise ConfigurationError(
                 "the other ranks of DistributedDataParallel lack the loaded version; run the "
                 "join_federation loop on every rank, with the same site_directory"
             )
-        self._progress.ignore_steps()  # it would return to this replica only
-        self._progress = None
+        self._held.is_ignoring_steps = True
+        self._held = None
 
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
         pass

@@ -10,7 +10,7 @@ from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
 from blockfed.site.refused_updates import list_refused_updates
 from blockfed.torch.arrays import convert_to_tensor
-from blockfed.torch.examples import Counts, ExampleCounter
+from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.held_blocks import CARRY_FACTOR, KeptBlocks, find_drop_reason, log_drop
 from blockfed.torch.progress import ProgressRecord, SavedProgress, select_blocks
 from blockfed.torch.session import SiteSession, wait_for_outcome
@@ -91,25 +91,6 @@ class Resumption:
         self.restore_examples(counter := ExampleCounter(self._session.binding))
         kept_blocks = KeptBlocks(omitted, self.step_count)
         return kept_blocks.build_progress(self._version.id, values, counter.counts)
-
-    def list_unmerged_blocks(self) -> frozenset[str]:
-        """Return those whose steps after the saved snapshot have not moved to a newer version."""
-        if self.saved and self.saved.record.base == self._version.id:
-            return self.saved.record.trained_blocks
-        return frozenset()
-
-    def select_held_progress(self) -> tuple[dict[str, Tensor], dict[str, Counts]]:
-        """Return the values, and the examples by block, that are dropped with `kept_blocks`."""
-        if not self.saved:
-            return {}, {}
-        record, _, snapshot = self.saved
-        (counter := ExampleCounter(self._session.binding)).restore_counts(record)
-        values = self._select_values(self.kept_blocks.blocks)
-        examples = {block: counter.get_total_counts(block) for block in self.kept_blocks.blocks}
-        blocks = self.list_unmerged_blocks().intersection(self.kept_blocks.blocks)
-        names = select_tensors(self._session.binding, blocks, TensorKind.PARAMETER)
-        values |= {name: snapshot[name] for name in names}
-        return values, examples | {block: record.kept_examples.get(block, {}) for block in blocks}
 
     def discard_blocks(self, blocks: Collection[str]) -> None:
         self.blocks = self.blocks.difference(blocks)

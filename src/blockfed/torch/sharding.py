@@ -11,10 +11,9 @@ from typing import Any, SupportsFloat
 from torch import nn
 
 from blockfed.site.client import Submission
-from blockfed.torch.deferred_progress import DeferredProgress, RestoreSchedule
 from blockfed.torch.evaluation_state import use_training_mode
 from blockfed.torch.examples import StepExamples
-from blockfed.torch.excess_steps import ExcessStepReverter
+from blockfed.torch.held_restore import HeldRestore
 from blockfed.torch.limits import IterateCopies
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
@@ -52,7 +51,6 @@ def run_sharded_rounds(
                 sharded_round = ShardedRound(ranks, owner_round, base_version, model)
                 with (
                     contextlib.closing(sharded_round._steps),
-                    contextlib.closing(sharded_round._reverter),
                     freeze_layers(model, paths),
                     mask_steps(model, blocks, sharded_round._get_masked_blocks),
                 ):
@@ -78,35 +76,35 @@ class ShardedRound:
         self._round = owner_round  # None on the other ranks
         self._steps = StepTracker(model)
         self._iterates = IterateCopies(model)
-        self._reverter = ExcessStepReverter(model, self._steps)
         self._has_submitted = False
-        self._schedule: RestoreSchedule | None = None  # while the owner has progress to restore
+        self._held = HeldRestore(
+            model, self._steps, owner_round and owner_round._held.values, ranks
+        )
         if owner_round:
             owner_round._steps.close()
             owner_round._steps = self._steps  # under FSDP2, no optimizer has the owner's module
-            owner_round._progress.ignore_steps()
-        if ranks.run_on_owner(lambda: owner_round._progress.has_values):
-            self._schedule = RestoreSchedule(self._steps, self._restore_before_step)
+            owner_round._held = self._held
 
     @property
     def seconds_left(self) -> float:
         """The value of rank 0, so that all ranks stop training at the same step."""
         return self._ranks.run_on_owner(lambda: float(self._round.seconds_left))
 
+    @use_training_mode
+    def resume_progress(self) -> None:
+        self._ranks.run_on_owner(lambda: self._round._get_base().number)  # raises after the round
+        self._held.resume_progress()
+
     def finish_step(
         self, example_counts: Mapping[str, int], *, example_count: StepExamples
     ) -> None:
         ranks = self._ranks
-        if not self._has_submitted and self._reverter.revert_step() and self._round:
-            self._round._record_revert()
         due = ranks.run_on_owner(lambda: self._round._count_step(example_counts, example_count))
         if due:
+            self._held.restore_blocks(due)
             ranks.gather_state()
-            if self._schedule:
-                self._restore_progress(lambda progress: progress.restore_remainder(due))
             paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
             self._iterates.save_iterates(paths)
-            self._reverter.save_values(paths)
             self.limited_blocks = self.limited_blocks.union(due)
 
     @use_training_mode
@@ -129,8 +127,9 @@ class ShardedRound:
         if self.limited_blocks:  # first, because the check for stale weights reads the shards
             paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
             self._iterates.restore_iterates(paths)
+        self._held.restore_blocks()
         self.declared_counts = _run_and_scatter(self._ranks, submit_update)
-        self._has_submitted, self._schedule = True, None
+        self._has_submitted = True
         return submission
 
     def report_evaluation(
@@ -140,17 +139,6 @@ class ShardedRound:
 
     def _get_masked_blocks(self) -> frozenset[str]:
         return frozenset() if self._has_submitted else self.limited_blocks
-
-    def _restore_before_step(self, paths: frozenset[str]) -> None:
-        self._ranks.gather_state()
-        self._restore_progress(lambda progress: progress.restore_before_step(paths))
-
-    def _restore_progress(self, restore: Callable[[DeferredProgress], set[str]]) -> None:
-        """Write no other tensor, which a graph or a stepped master copy may still need."""
-        ranks = self._ranks
-        if paths := ranks.run_on_owner(lambda: restore(self._round._progress)):
-            ranks.broadcast_state(paths)
-            ranks.run_on_owner(lambda: self._round._progress.record_restore())
 
 
 def _run_and_scatter(ranks: RankGroup, function: Callable[[], Any]) -> Any:

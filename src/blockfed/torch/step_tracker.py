@@ -7,7 +7,6 @@ from torch.optim.optimizer import Optimizer
 
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.optimizers import find_master_parameters
-from blockfed.torch.step_mask import can_skip_parameters, is_elementwise_optimizer
 from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
 
 _PathsByIds = dict[tuple[int, ...], frozenset[str]]
@@ -19,9 +18,6 @@ class StepTracker:
     def __init__(self, model: nn.Module) -> None:
         self.step_count = 0
         self.stepped_paths: set[str] = set()  # the caller may clear it
-        # Their optimizer ignores a step mask, but its state tolerates the undoing of a step.
-        self.revertible_paths: set[str] = set()
-        self.optimizer_count = 0  # also grows with a change of an optimizer's parameters
         self._model: nn.Module | None = model
         # DeepSpeed steps one optimizer with each of its parameter groups in turn.
         self._paths: WeakKeyDictionary[Optimizer, _PathsByIds] = WeakKeyDictionary()
@@ -47,12 +43,6 @@ class StepTracker:
                 trained_ids |= {id(value) for key in ids for value in masters.get(key, ())}
             known_paths[ids] = frozenset(paths[key] for key in trained_ids)
             self._paths[optimizer] = known_paths
-            self.optimizer_count += 1
-            if is_elementwise_optimizer(optimizer):
-                skipped_ids = ids if can_skip_parameters(optimizer) else ()
-                self.revertible_paths.update(paths[x] for x in trained_ids.difference(skipped_ids))
-            else:
-                self.revertible_paths -= known_paths[ids]
         return known_paths[ids]
 
     def record_step_start(self, optimizer: Optimizer) -> None:

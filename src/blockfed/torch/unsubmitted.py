@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import uuid
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 
 from torch import Tensor
@@ -15,7 +15,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.changes import ChangeKind, classify_change
 from blockfed.storage.model_file import ModelFile
-from blockfed.torch.arrays import convert_to_array
+from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.binding import ModelBinding
 from blockfed.torch.progress import write_tensors
 
@@ -43,14 +43,16 @@ def save_unsubmitted_training(
     binding: ModelBinding,
     base: Version,
     site_directory: Path,
-    replacements: Mapping[str, Tensor],
+    omitted_blocks: Collection[str],
     step_count: int,
     max_staleness: int,
 ) -> None:
     """Write the shared tensors as a file for `blockfed submit`, if a parameter has changed.
 
-    `replacements` lack the training that a later update offers, so that it never counts twice.
+    `omitted_blocks` get the values of `base`, because a later update offers their training.
     """
+    names = binding.get_tensors(omitted_blocks)
+    replacements = {name: convert_to_tensor(base.tensors[name]) for name in names}
     if not (changed_blocks := find_changed_blocks(binding, base, replacements)):
         return
     path = site_directory / UNSUBMITTED_FILE_NAME
