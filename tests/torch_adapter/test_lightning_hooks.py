@@ -138,7 +138,7 @@ class SwappingModule(TerminatedValidationModule):
 
 
 class PruningModule(StepModule):
-    """SIGTERM follows a validation with a permanent edit."""
+    """SIGTERM follows a validation with an edit that no `finish_step` has confirmed."""
 
     def validation_step(self, batch, batch_index):
         pass
@@ -158,10 +158,10 @@ class PruningModule(StepModule):
         (TerminatedValidationModule, 0, [1, 1, 1, 0]),
         (TerminatedValidationModule, 1, [1, 1, 1, 0]),
         (SwappingModule, None, [1, 1, 1, 0]),
-        (PruningModule, None, [0, 1, 1, 0]),
+        (PruningModule, None, [1, 1, 1, 0]),
     ],
 )
-def test_sigterm_undoes_only_the_edit_of_an_unfinished_validation(
+def test_sigterm_undoes_the_edit_of_a_validation(
     federation, loader, module_class, average_index, expected_values
 ):
     trainer = build_trainer(site_directory := federation.enroll_site())
@@ -216,10 +216,7 @@ class LoggingCallback(lightning.pytorch.Callback):
     on_exception = on_validation_start
 
 
-NO_BACKUP = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may undo an edit")
-
-
-@pytest.mark.parametrize("index", [pytest.param(0, marks=NO_BACKUP), 1])
+@pytest.mark.parametrize("index", [0, 1])
 def test_callback_without_an_edit_does_not_disable_the_backup(federation, loader, index):
     trainer = build_trainer(federation.enroll_site())
     trainer.callbacks.insert(index, LoggingCallback())
@@ -255,12 +252,12 @@ class MergingCallback(lightning.pytorch.Callback):
 def test_backup_keeps_values_that_a_callback_restored(federation, loader, callback_class):
     trainer, module = build_trainer(federation.enroll_site()), TerminatedValidationModule()
     trainer.callbacks.insert(0, callback_class())
-    if callback_class is MergingCallback:  # the backup then includes frozen parameters
+    if callback_class is MergingCallback:
         trainer.callbacks.append(lightning.pytorch.callbacks.WeightAveraging())
     module.network.register_buffer("running_mean", torch.zeros(1), persistent=False)
     module.network.local.requires_grad_(False)
 
-    def shift_base(*_):  # a base that equals the version would be reset at the exit
+    def shift_base(*_):
         module.network.local.data.fill_(2)
 
     module.on_train_batch_start = shift_base
@@ -272,12 +269,9 @@ def test_backup_keeps_values_that_a_callback_restored(federation, loader, callba
     assert module.network.local[:3].tolist() == [2, 2, 2]
 
 
-FROZEN_EDIT = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may be a merge")
-
-
 @pytest.mark.parametrize(
     ("callback_class", "index"),
-    [(RestoringCallback, 0), pytest.param(SwappingCallback, 1, marks=FROZEN_EDIT)],
+    [(RestoringCallback, 0), (SwappingCallback, 0), (SwappingCallback, 1)],
 )
 def test_sigterm_undoes_a_callbacks_swap_beside_a_frozen_parameter(
     federation, loader, callback_class, index

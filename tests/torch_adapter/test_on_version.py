@@ -173,14 +173,20 @@ def run_round(model, directory, phase):
         training_round.submit({"all": 16})
 
 
-def run_block(model, directory, phase):
+def run_block(model, directory, phase, has_copy=False):
     with join_continuously(model, directory, {"all": 16}, timeout=TIMEOUT) as site:
         train_step(model)
         site.finish_step()
+        if has_copy:
+            site.copy_progress()
         validate_model(model, phase)
 
 
-@pytest.mark.parametrize("run_job", [run_round, run_block])
+def run_block_with_copy(model, directory, phase):
+    run_block(model, directory, phase, has_copy=True)
+
+
+@pytest.mark.parametrize("run_job", [run_round, run_block, run_block_with_copy])
 @pytest.mark.parametrize("phase", ["entry", "exit", "sigterm"])
 def test_merged_adapter_enters_no_update(cluster, run_job, phase):
     cluster.close_round(TIMEOUT)
@@ -197,7 +203,8 @@ def test_merged_adapter_enters_no_update(cluster, run_job, phase):
 
     state = fetch_state(directory)
     assert_close(state["0.weight"], initial["0.weight"])
-    assert not torch.equal(state["0.adapter"], initial["0.adapter"])
+    is_dropped = (run_job, phase) == (run_block, "sigterm")  # unmerging leaves rounding errors
+    assert torch.equal(state["0.adapter"], initial["0.adapter"]) == is_dropped
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

@@ -365,17 +365,13 @@ def test_sigterm_saves_only_what_submit_would_declare(federation, start_process,
     assert (exit_code, model.common[0], model.rare.any()) == (EXIT_STATUS, 1, False)
 
 
-def terminate_validation(site_directory, is_continuous, name):
+def terminate_validation(site_directory, name):
     def run_validation():
         getattr(model, name).data += 0.25  # a merged adapter, or an average
         terminate_and_wait()
 
     model = StepModel()
     model.rare.requires_grad_(False)
-    if is_continuous:
-        with join_continuously(model, site_directory, COUNTS) as site:
-            train_steps(site, model, [0])
-            run_validation()
     for _ in join_federation(model, site_directory):
         train_step(model, 0)
         run_validation()
@@ -386,17 +382,16 @@ TRAINED_EDIT = pytest.mark.xfail(strict=True, reason="a permanent edit has the s
 
 
 @pytest.mark.parametrize(
-    ("is_continuous", "name"),
-    [(False, "rare"), (True, "rare"), pytest.param(True, "common", marks=TRAINED_EDIT)],
+    "name",
+    ["rare"],
 )
 def test_sigterm_in_a_validation_keeps_no_temporary_edit(
     federation,
     start_process,  # noqa: F811
-    is_continuous,
     name,
 ):
     site_directory = federation.enroll_site()
-    process = start_process(terminate_validation, site_directory, is_continuous, name)
+    process = start_process(terminate_validation, site_directory, name)
     assert wait_for_exit_code(process) == EXIT_STATUS
 
     model = run_job(site_directory)
@@ -404,7 +399,7 @@ def test_sigterm_in_a_validation_keeps_no_temporary_edit(
     assert (model.common[:2].tolist(), model.rare.any()) == ([1, 0], False)
 
 
-def terminate_with_average(site_directory, is_continuous, swap_kind, step_size):
+def terminate_with_average(site_directory, swap_kind, step_size):
     def train_and_validate(finish_step):
         for _ in range(2):
             finish_step()  # the validation precedes the last step's call
@@ -417,14 +412,10 @@ def terminate_with_average(site_directory, is_continuous, swap_kind, step_size):
         terminate_and_wait()
 
     model = StepModel()
-    if is_continuous:
-        with join_continuously(model, site_directory, COUNTS) as site:
-            train_and_validate(site.finish_step)
     for _ in join_federation(model, site_directory):
         train_and_validate(lambda: None)
 
 
-@pytest.mark.parametrize("is_continuous", [False, True])
 @pytest.mark.parametrize(
     ("swap_kind", "step_size", "value"),
     [pytest.param("backup", 1, 2, marks=TRAINED_EDIT), ("permanent", 5, 5)],
@@ -432,47 +423,18 @@ def terminate_with_average(site_directory, is_continuous, swap_kind, step_size):
 def test_sigterm_undoes_the_swap_of_an_average(
     federation,
     start_process,  # noqa: F811
-    is_continuous,
     swap_kind,
     step_size,
     value,
 ):
     site_directory = federation.enroll_site()
-    arguments = site_directory, is_continuous, swap_kind, step_size
+    arguments = site_directory, swap_kind, step_size
     assert wait_for_exit_code(start_process(terminate_with_average, *arguments)) == EXIT_STATUS
 
     model = run_job(site_directory)
 
     assert (model.common[MIDDLE], model.local[MIDDLE + 1]) == (value, value)
     assert model.rare[:2].tolist() == [2 * step_size, 0]
-
-
-def test_sigterm_before_finish_step_resets_a_temporary_merge(federation):
-    model, site_directory = StepModel(), federation.enroll_site()
-    model.rare.requires_grad_(False)
-    with contextlib.suppress(SystemExit), join_continuously(model, site_directory, COUNTS) as site:
-        train_steps(site, model, [MIDDLE])
-        train_step(model, MIDDLE)
-        model.rare.data += model.common.data
-        terminate_and_wait()
-    federation.commit_updates()
-
-    assert not federation.fetch_version().tensors["rare"].any()
-    assert not model.rare.any()
-
-
-def test_checkpoint_of_a_merged_adapter_is_no_backup(federation):
-    model = StepModel()
-    with contextlib.suppress(SystemExit), join_site(model, federation.enroll_site()):
-        train_step(model, MIDDLE)
-        model.rare.data[MIDDLE], model.common.data[MIDDLE] = 0, 11
-        torch.optim.SGD([model.common], lr=0).step()
-        _checkpoint = model.common.detach().clone()
-        model.rare.data += model.common.data
-        model.common.data.zero_()
-        terminate_and_wait()
-
-    assert (model.rare[MIDDLE], model.common[MIDDLE]) == (11, 0)
 
 
 def test_sigterm_after_submit_keeps_the_submitted_epoch(federation):
@@ -512,7 +474,7 @@ def test_private_tensor_may_shrink_in_a_round(federation):
         break
 
 
-def terminate_after_merge(site_directory, is_continuous, is_permanent):
+def terminate_after_merge(site_directory, is_permanent):
     """`common` is the adapter of `rare`. Both have a value in the elements that are sampled."""
 
     def train_and_merge(finish_step):
@@ -528,23 +490,18 @@ def terminate_after_merge(site_directory, is_continuous, is_permanent):
 
     model = StepModel()
     model.rare.requires_grad_(False)
-    if is_continuous:
-        with join_continuously(model, site_directory, COUNTS) as site:
-            train_and_merge(site.finish_step)
     for _ in join_federation(model, site_directory):
         train_and_merge(lambda: None)
 
 
-@pytest.mark.parametrize("is_continuous", [False, True])
 @pytest.mark.parametrize("is_permanent", [False, True])
 def test_sigterm_keeps_only_a_permanent_merge(
     federation,
     start_process,  # noqa: F811
-    is_continuous,
     is_permanent,
 ):
     site_directory = federation.enroll_site()
-    process = start_process(terminate_after_merge, site_directory, is_continuous, is_permanent)
+    process = start_process(terminate_after_merge, site_directory, is_permanent)
     assert wait_for_exit_code(process) == EXIT_STATUS
 
     model = run_job(site_directory)

@@ -225,9 +225,26 @@ def interrupt_after_replaced_handler(site_directory):
         signal.raise_signal(signal.SIGTERM)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the loop does not observe SIGTERM")
 def test_steps_are_submitted_with_a_handler_installed_in_the_loop(federation, start_process):
     wait_for_exit_code(start_process(interrupt_after_replaced_handler, federation.enroll_site()))
+    federation.cluster.close_round(TIMEOUT)
+
+    assert federation.fetch_values("common", 3) == [1, 1, 0]
+
+
+def restore_default_sigint_handler(site_directory):
+    raise_signals_before(SiteSession, "prepare_update", signal.SIGINT, signal.SIGINT)
+    with join_continuously(model := StepModel(), site_directory, COUNTS) as site:
+        train_steps(site, model, [0])
+        signal.raise_signal(signal.SIGTERM)
+        try:
+            train_steps(site, model, [1])
+        finally:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+def test_steps_are_submitted_with_a_restored_default_sigint_handler(federation, start_process):
+    wait_for_exit_code(start_process(restore_default_sigint_handler, federation.enroll_site()))
     federation.cluster.close_round(TIMEOUT)
 
     assert federation.fetch_values("common", 3) == [1, 1, 0]

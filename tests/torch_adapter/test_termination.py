@@ -12,6 +12,7 @@ import torch
 from safetensors.torch import load_file
 
 from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.background import run_in_background
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.session import SiteSession
 from blockfed.torch.termination import EXIT_STATUS, termination
@@ -153,6 +154,35 @@ def test_sigterm_during_break_ends_the_process(federation, start_process, is_slo
     assert (site_directory / "progress.safetensors").exists()
 
 
+def discard_default_sigterm():
+    """As the kernel does for process 1 of a container."""
+
+    def raise_handled_signal(number, raise_signal=signal.raise_signal):
+        if callable(signal.getsignal(number)):
+            raise_signal(number)
+
+    signal.raise_signal = raise_handled_signal
+
+
+def terminate_break_as_init_process(site_directory):
+    discard_default_sigterm()
+    terminate_break(site_directory, is_slow=False)
+
+
+def terminate_init_process_after_exit_on_another_thread(site_directory):
+    discard_default_sigterm()
+    next(rounds := join_federation(StepModel(), site_directory))
+    run_in_background(rounds.close).result()
+    signal.raise_signal(signal.SIGTERM)
+
+
+@pytest.mark.parametrize(
+    "job", [terminate_break_as_init_process, terminate_init_process_after_exit_on_another_thread]
+)
+def test_sigterm_ends_an_init_process(federation, start_process, job):
+    assert wait_for_exit_code(start_process(job, federation.enroll_site())) == EXIT_STATUS
+
+
 def terminate_close(site_directory, is_slow):
     terminate_next_save(is_slow)
     try:
@@ -261,12 +291,14 @@ def test_ranks_resume_and_exit_at_the_same_step(federation, start_process, tmp_p
     assert federation.fetch_values("rare", 4) == [0.25, 0.25, 0.5, 0]
 
 
-def test_failed_trainer_exits_and_saves_private_blocks(federation, start_process):
+def test_caught_failure_of_a_trainer_keeps_its_finished_steps(federation, start_process):
+    """`multiprocessing` catches the exception, so the exit hook does not see it."""
     site_directory = federation.enroll_site()
     assert wait_for_exit_code(start_process(fail_trainer, site_directory)) == 1
 
     assert load_file(site_directory / "private.safetensors")["local"][:3].tolist() == [1, 1, 0]
-    assert federation.operator.get_status(TIMEOUT).update_counts["accepted"] == 0
+    federation.commit_updates()
+    assert federation.fetch_values("common", 3) == [1, 1, 0]
 
 
 def kill_after_checkpoint(site_directory, is_continuous):
@@ -280,6 +312,7 @@ def kill_after_checkpoint(site_directory, is_continuous):
     model = StepModel()
     if is_continuous:
         with join_continuously(model, site_directory, COUNTS) as site:
+            site.finish_step()  # the first boundary saves the private blocks
             train_until_killed(site.finish_step)
     for _ in join_federation(model, site_directory):
         train_until_killed(lambda: None)

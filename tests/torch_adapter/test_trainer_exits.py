@@ -6,6 +6,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from safetensors.torch import load_file
 
 from tests.torch_adapter.step_model import TIMEOUT
 
@@ -48,6 +49,12 @@ if {uses_exit_hook}:
     train_and_exit(block.__enter__())
 with block as site:
     train_and_exit(site)
+"""
+FAILED_TRAINER_JOB = """
+import sys
+from tests.torch_adapter.test_termination import fail_trainer
+
+fail_trainer(sys.argv[1])
 """
 HUGGING_FACE_JOB = """
 import sys, torch, transformers
@@ -98,7 +105,6 @@ def run_job(source, site_directory, directory):
     )
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the ranks get SIGINT")
 def test_sigterm_to_the_launcher_submits_the_steps(federation, tmp_path):
     run_job(LAUNCHER, federation.enroll_site(), tmp_path)
     federation.cluster.close_round(TIMEOUT)
@@ -109,20 +115,26 @@ def test_sigterm_to_the_launcher_submits_the_steps(federation, tmp_path):
 @pytest.mark.parametrize(
     ("is_terminated", "uses_exit_hook"), [(True, True), (True, False), (False, False)]
 )
-def test_sigint_interrupts_the_exit_only_without_sigterm(
-    federation, tmp_path, is_terminated, uses_exit_hook
-):
+def test_sigint_takes_effect_after_the_exit(federation, tmp_path, is_terminated, uses_exit_hook):
     source = INTERRUPTED_JOB.format(is_terminated=is_terminated, uses_exit_hook=uses_exit_hook)
     job = run_job(source, federation.enroll_site(), tmp_path)
     federation.cluster.close_round(TIMEOUT)
 
     assert "KeyboardInterrupt" in job.stderr
-    assert federation.fetch_values("common", 3) == ([1, 1, 0] if is_terminated else [0, 0, 0])
+    assert federation.fetch_values("common", 3) == [1, 1, 0]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="no hook reports the exit status")
+def test_uncaught_failure_of_a_trainer_saves_only_private_blocks(federation, tmp_path):
+    job = run_job(FAILED_TRAINER_JOB, site_directory := federation.enroll_site(), tmp_path)
+
+    assert "the last 2 steps are dropped: the job ended with MemoryError" in job.stderr
+    assert load_file(site_directory / "private.safetensors")["local"][:3].tolist() == [1, 1, 0]
+    assert federation.operator.get_status(TIMEOUT).update_counts["accepted"] == 0
+
+
 def test_exit_from_a_hugging_face_callback_submits_the_steps(federation, tmp_path):
-    run_job(HUGGING_FACE_JOB, federation.enroll_site(), tmp_path).check_returncode()
+    job = run_job(HUGGING_FACE_JOB, federation.enroll_site(), tmp_path)
+    assert job.returncode == 0, job.stderr
     federation.cluster.close_round(TIMEOUT)
 
     assert federation.fetch_values("common", 2) == [1, 0]

@@ -15,6 +15,7 @@ from numpy.testing import assert_allclose
 
 from blockfed import Client
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
+from blockfed.torch.failed_runs import end_failed_run
 from tests.torch_adapter.optimizers import Lookahead, MasterWeights, create_schedule_free
 from tests.torch_adapter.step_model import (
     COUNTS,
@@ -213,6 +214,7 @@ def test_peer_change_survives_and_no_step_counts_twice(federation, train, optimi
     with pytest.raises(type(error)) if error else contextlib.nullcontext():
         train(job, range(start, stop + bool(error)))
     job.actions = {}
+    end_failed_run(job.directory)  # else the next job would start with that run's update pending
     federation.cluster.close_round(TIMEOUT)
     federation.commit_peer_update()
     earlier_values = federation.fetch_version().tensors["common"]
@@ -224,7 +226,7 @@ def test_peer_change_survives_and_no_step_counts_twice(federation, train, optimi
     assert (values[start : stop + 4] <= 1 + 1e-5).all()
     assert (values[:stop] >= earlier_values[:stop] - 1e-5).all()
     sees_exit = train in (train_continuously, train_with_lightning)
-    is_orderly = not error or (ending == "exit" and sees_exit)
+    is_orderly = not error or (ending == "exit" and sees_exit) or train is train_with_hugging_face
     assert (values[start : stop if is_orderly else start + STEPS_PER_ROUND] > 0).all()
     assert (values[stop + 1 : stop + 4] > 0).all()
 

@@ -4,8 +4,8 @@ A boundary is a point at which the program declares its values valid, such as `f
 journal/step-boundaries.md.
 """
 
-import contextlib
 from collections.abc import Collection, Iterator
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -13,8 +13,9 @@ import torch
 from torch import Tensor, nn
 
 from blockfed.torch.arrays import synchronize_devices
+from blockfed.torch.binding import ModelBinding
 from blockfed.torch.checksums import ChecksumReader, Checksums, are_checksums_equal, group_by_type
-from blockfed.torch.dp_guard import allow_changes
+from blockfed.torch.dp_guard import find_guard
 from blockfed.torch.evaluation_state import enter_training_mode
 from blockfed.torch.naming import is_sharded_tensor
 from blockfed.torch.quantized import is_quantized_tensor
@@ -37,6 +38,10 @@ class Boundary:
         self._model, self._directory = model, directory
         self._shared, self._private = _Record(), _Record()
         self._sharded_tensors: dict[str, Any] = {}
+
+    @property
+    def has_copy(self) -> bool:
+        return self._shared.copy is not None
 
     def record_state(self) -> None:
         """Mark a boundary, which must also follow each load. It synchronizes no device."""
@@ -66,19 +71,22 @@ class Boundary:
         """
         if not self.can_restore(is_private_only):
             return False
-        with allow_changes(self._model):
+        # The guard has not seen a temporary edit, so it accepts the values without that edit.
+        guard = find_guard(self._model)
+        with guard.allow_changes() if guard and guard.matches_tensors() else nullcontext():
             for record, parameters, buffers in self._list_records(is_private_only):
                 record.restore_values(parameters, buffers)
         return True
 
-    @contextlib.contextmanager
+    @contextmanager
     def follow_change(self) -> Iterator[None]:
         """Move the boundary along with a valid write of parameters, if they matched it before."""
         states = [
             (record.matches_parameters(parameters), record.copy is not None)
             for record, parameters, _ in self._list_records()
         ]
-        self.discard_state()
+        for record in (self._shared, self._private):
+            record.checksums = record.copy = None
         yield
         records = self._list_records()
         for (record, parameters, _), (was_match, had_copy) in zip(records, states, strict=True):
@@ -88,9 +96,8 @@ class Boundary:
                 record.copy_parameters(parameters, self._directory)
 
     def discard_state(self) -> None:
-        """Free the copy. Nothing matches until the next boundary."""
-        for record in (self._shared, self._private):
-            record.checksums = record.copy = None
+        """Free the copies. Nothing matches until the next boundary."""
+        self._shared, self._private = _Record(), _Record()
 
     def _list_records(
         self, is_private_only: bool = False
@@ -188,6 +195,11 @@ class _Record:
                 # An expanded tensor has stride 0 and refuses a write to its repeated elements.
                 index = tuple(slice(None if stride else 1) for stride in targets[path].stride())
                 targets[path].detach()[index].copy_(source[index])
+
+
+def find_private_paths(binding: ModelBinding) -> list[str]:
+    ids, model = set(map(id, binding.private_tensors.values())), binding.model
+    return [path for path, x in (*model.named_parameters(), *model.named_buffers()) if id(x) in ids]
 
 
 def _is_packed_buffer(buffer: Tensor) -> bool:

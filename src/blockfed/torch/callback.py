@@ -48,7 +48,7 @@ class ContinuousCallback:
     ) -> None:
         """Call it after the trainer has restored its checkpoint, which the version replaces."""
         if previous := _open_callbacks.get(self._site_directory):
-            previous.end_training(InterruptedError("the previous training run did not end"))
+            previous.end_training(GeneratorExit())
         self.batch_counter = BatchCounter(data_loader, rank_count)
         module = self._select_module(model) if self._select_module else model
         block = join_continuously(module, *self._arguments, **self._options)
@@ -77,6 +77,13 @@ class ContinuousCallback:
             example_count = self.batch_counter.finish_step(self.site.example_counts)
         with self._enter_site_call():
             self.site.finish_step(example_count=example_count)
+
+    def copy_unchanged_progress(self) -> None:
+        """Like `copy_progress`, for a hook that may follow another callback's swap of weights."""
+        if self.site and not self._is_in_site_call:
+            boundary = self.site._boundary
+            if not boundary.has_copy and boundary.matches_module():
+                self.site.copy_progress()
 
     def end_training(self, error: BaseException | None = None) -> None:
         """Leave the block. It ends as it would with `error` raised in it."""

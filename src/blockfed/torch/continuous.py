@@ -4,7 +4,7 @@ import contextlib
 import logging
 import sys
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from enum import IntEnum
 from pathlib import Path
 from typing import SupportsFloat
@@ -14,18 +14,27 @@ from torch import nn
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.counts import validate_count
+from blockfed.torch.boundary import Boundary, find_private_paths
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelector
 from blockfed.torch.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.examples import StepExamples, convert_step_examples
+from blockfed.torch.exit_barrier import BoundaryMatch
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.limits import IterateCopies
 from blockfed.torch.merger import Merger
+from blockfed.torch.private_saver import PrivateSaver
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.session import SAVE_ERRORS, SiteSession
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
+from blockfed.torch.steps import observe_step_starts
 from blockfed.torch.termination import termination
 from blockfed.torch.weight_copies import TensorWriter
+
+MISMATCH_MESSAGE = (
+    "the job was interrupted while the parameters differed from those at the last finish_step; "
+    "call site.copy_progress() before a validation that changes them"
+)
 
 VersionCallback = Callable[["ContinuousSite"], object]
 
@@ -49,6 +58,7 @@ def join_continuously(
     steps_per_round: int | None = None,
     on_version: VersionCallback | None = None,
     timeout: float | None = None,
+    unchecked_tensors: Collection[str] = (),
 ) -> Iterator["ContinuousSite"]:
     """Load the latest version into `model`, and yield a site that exchanges updates as it trains.
 
@@ -56,9 +66,11 @@ def join_continuously(
     sooner, and carries at most as many again. `on_version(site)` is called with each new version
     loaded whole. Every rank of a process group must enter the block and call `finish_step`.
 
-    Leaving the block normally, by `sys.exit(0)` or after SIGTERM submits the remaining progress, or
-    saves it for the site's next job if an update is pending. `timeout` limits each wait on entry,
-    and the waits of the exit in total.
+    Leaving the block submits the remaining progress, or saves it for the site's next job if an
+    update is pending. So do SIGTERM, Ctrl-C and `sys.exit`, if the parameters are those of the last
+    `finish_step`, or after `copy_progress`. `timeout` limits each wait on entry, and the waits of
+    the exit in total. `unchecked_tensors` has glob patterns of parameters that the check for stale
+    weights skips.
     """
     if steps_per_round is not None and not validate_count("steps_per_round", steps_per_round):
         raise ValueError(f"{steps_per_round=} must be positive")
@@ -67,14 +79,16 @@ def join_continuously(
             "FullyShardedDataParallel is not supported; shard the module with fully_shard (FSDP2)"
         )
     end_failed_run(site_directory)
-    site = ContinuousSite(model, example_counts, steps_per_round, on_version, timeout)
+    site = ContinuousSite(
+        model, Path(site_directory), example_counts, steps_per_round, on_version, timeout
+    )
 
     def end_at_exit() -> None:
-        site._end_early(InterruptedError("the interpreter exited inside the block"))
+        site._end_early(getattr(sys, "last_value", None) or SystemExit())  # an uncaught exception
 
     with termination.watch_loop(end_at_exit, site._ranks.has_peers), site._resources:
-        site._start(site_directory)
         try:
+            site._start(site_directory, unchecked_tensors)
             yield site
             site._finish()
         except BaseException as error:
@@ -86,10 +100,12 @@ class ContinuousSite:
     """The value of a `join_continuously` block."""
 
     _merger: Merger  # on the rank that owns the client
+    _private_saver: PrivateSaver
 
     def __init__(
         self,
         model: nn.Module,
+        site_directory: Path,
         example_counts: Mapping[str, int],
         steps_per_round: int | None,
         on_version: VersionCallback | None,
@@ -106,12 +122,15 @@ class ContinuousSite:
         self._timeout = timeout
         self._ranks = RankGroup(model)
         self._iterates = IterateCopies(model)
+        self._boundary = Boundary(
+            model, site_directory.absolute() if self._ranks.is_owner else None
+        )
         self._resources = contextlib.ExitStack()
         self._metrics: dict[str, SupportsFloat] = {}
         self._step_started_at = 0.0
         self._is_ready = False  # False in a call, after its failure, and after the exit
         self._is_running = False  # from the end of the entry until the last submission
-        self._is_merging = False  # stays True after a failure
+        self._is_consistent = True  # False in a merge or snapshot, and after its interruption
         self._holds_whole_version = False
         self._is_exit_shared = False  # every rank leaves the block after the same step
         self._exit_started_at: float | None = None
@@ -136,15 +155,34 @@ class ContinuousSite:
                 "finish_step cannot be called in on_version, after the join_continuously block, "
                 "or after it has raised an error; enter a new block"
             )
+        started_at = time.monotonic()
+        self._private_saver.record_boundary()
+        self._record_boundary()
         step_counts = convert_step_examples(example_count, self.example_counts)
-        started_at, self._is_ready = time.monotonic(), False
+        self._is_ready = False
         self.record_metrics(metrics or {})
         step_seconds = started_at - self._step_started_at
+        termination.finish_step(step_seconds)
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
         if action is not None:
             self._run_action(action, step_seconds)
+            self._record_boundary()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
+
+    @termination.defer_exit()
+    def copy_progress(self) -> None:
+        """Call this on every rank before a validation that swaps or merges weights.
+
+        It copies the parameters to an unnamed file. An interruption before the next `finish_step`
+        restores them, and so keeps the finished steps.
+        """
+        if not self._is_ready:
+            raise BlockfedError(
+                "call copy_progress between two steps of a join_continuously block, not in "
+                "on_version"
+            )
+        self._copy_values()
 
     def record_metrics(self, metrics: Mapping[str, SupportsFloat]) -> None:
         """Set training metrics of the next update, without counting a step."""
@@ -166,6 +204,21 @@ class ContinuousSite:
         if self._ranks.is_owner:
             self._merger.start_report(metrics, example_count)
 
+    def _record_boundary(self) -> None:
+        """After SIGTERM, the program may swap weights for a checkpoint on its way out."""
+        if termination.is_requested:
+            self._copy_values()
+        else:
+            self._boundary.record_state()
+
+    def _copy_values(self) -> None:
+        if not self._ranks.is_owner and self._ranks.module is self._model:
+            return  # a replica's values are never sent
+        try:
+            self._boundary.copy_values()
+        except OSError as error:
+            logger.warning("the parameters were not copied for an interruption: %s", error)
+
     @use_training_mode
     def _run_action(self, action: _Action | None, step_seconds: float) -> None:
         if action == _Action.LIMIT:
@@ -184,6 +237,7 @@ class ContinuousSite:
                 self._ranks.run_on_owner(self._start_update)
             except AmbiguousTrainingError as error:
                 error.add_note("With join_continuously, set those counts in site.example_counts.")
+                self._record_boundary()
                 self._is_ready = True
                 raise
             TensorWriter(self._model).restart_copies()
@@ -194,7 +248,7 @@ class ContinuousSite:
             self.limited_blocks = frozenset()
 
     @use_training_mode
-    def _start(self, site_directory: str | Path) -> None:
+    def _start(self, site_directory: str | Path, unchecked_tensors: Collection[str]) -> None:
         frozen_paths: list[str] = []
         parameter_blocks: dict[str, str] = {}
 
@@ -206,6 +260,7 @@ class ContinuousSite:
             session = SiteSession(self._ranks.module, client, selector, self._timeout)
             self._resources.enter_context(session.progress_store.track_job())
             self._resources.callback(session.stop_sampling)
+            session.revert_check.exclude_tensors(session.binding, unchecked_tensors)
             frozen_paths.extend(find_frozen_layers(session.binding))
             parameter_blocks.update(find_parameter_blocks(session.binding))
             self._merger = Merger(session, self.example_counts)
@@ -215,11 +270,18 @@ class ContinuousSite:
             self._resources.callback(session.save_after_interruption)
 
         self._resources.callback(self._ranks.close)
+        self._resources.callback(self._boundary.discard_state)
         self._resources.callback(setattr, self, "_is_ready", False)
         self._resources.callback(setattr, self, "_holds_whole_version", False)
         self._ranks.wait_on_owner(connect_to_cluster)
         paths = self._ranks.run_on_owner(lambda: frozen_paths)
         self._resources.enter_context(freeze_layers(self._model, paths))
+        self._boundary.private_paths = self._ranks.run_on_owner(
+            lambda: find_private_paths(self._merger._session.binding)
+        )
+        session = self._merger._session if self._ranks.is_owner else None
+        self._private_saver = PrivateSaver(session, self._ranks)
+        self._resources.callback(delattr, self, "_private_saver")
         blocks = self._ranks.run_on_owner(lambda: parameter_blocks)
         self._ranks.observe_inputs(blocks, lambda: self._merger._session.selector)
         self._resources.enter_context(mask_steps(self._model, blocks, lambda: self.limited_blocks))
@@ -227,6 +289,7 @@ class ContinuousSite:
         self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())
         self._step_started_at, self._is_ready = time.monotonic(), True
         self._is_running = True
+        observe_step_starts(termination)
 
     @termination.defer_exit()
     @use_training_mode
@@ -235,6 +298,7 @@ class ContinuousSite:
             self._end_early(BlockfedError("finish_step has failed"))
             return
         self._is_ready, timeout = False, self._compute_exit_timeout()
+        self._boundary.record_state()
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
         self._gather_counted_state()
@@ -244,39 +308,54 @@ class ContinuousSite:
         self._is_running = False
         self._ranks.wait_on_owner(self._save_and_close)
 
-    @termination.defer_interrupt_if_requested()
     @termination.defer_exit()
     @use_training_mode
     def _end_early(self, error: BaseException) -> None:
         """The other ranks may be anywhere, so the owner submits and saves without a merge."""
         was_running, self._is_running = self._is_running, False
         with self._resources:
-            if not was_running:
-                return
-            is_consistent = self._holds_whole_version or not self._is_merging
-            if not (is_consistent and termination.is_orderly(error)):
-                if self._ranks.is_owner:
-                    self._merger.log_dropped_steps(f"the job ended with {error!r}")
-                return
             try:
-                if not self._holds_whole_version:
-                    self._ranks.gather_after_interruption()
-                if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited
-                    self._ranks.wait_on_owner(self._submit_and_close)
-                elif self._ranks.is_owner:
-                    self._submit_and_close()
+                if was_running:
+                    self._end_at_boundary(error)
+                elif self._holds_whole_version and self._ranks.is_owner:  # on entry
+                    is_restored = self._boundary.restore_values(is_private_only=True)
+                    self._merger._session.save_after_interruption(is_restored)
             except SAVE_ERRORS as exit_error:  # must not replace `error`
                 logger.error("the training since the last update may be lost: %s", exit_error)
+
+    def _end_at_boundary(self, error: BaseException) -> None:
+        # In `on_version`, the progress of the shared blocks is not in the module.
+        is_whole = self._boundary.restore_values(is_private_only=self._holds_whole_version)
+        is_private = is_whole or self._boundary.restore_values(is_private_only=True)
+        drop_reason = None
+        is_consistent = self._holds_whole_version or self._is_consistent
+        if not (is_consistent and termination.is_orderly(error)):
+            drop_reason = f"the job ended with {error!r}"
+            if self._ranks.is_owner and self._ranks.host_copy:  # before the wait for other ranks
+                self._merger.save_snapshot()
+        has_failed = not (termination.is_requested or isinstance(error, SystemExit))
+        match = self._ranks.gather_after_interruption(
+            BoundaryMatch(is_whole, is_private), has_failed
+        )
+        if not (drop_reason or match.is_whole):
+            drop_reason = MISMATCH_MESSAGE
+        if self._ranks.is_owner and not match.is_private:
+            self._merger._session.save_after_interruption(is_at_boundary=False)
+        if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited
+            self._ranks.wait_on_owner(lambda: self._submit_and_close(drop_reason))
+        elif self._ranks.is_owner:
+            self._submit_and_close(drop_reason)
 
     def _submit_progress(self) -> None:
         if self._merger.has_unsubmitted_progress:
             self._start_update()
 
-    def _submit_and_close(self) -> None:
+    def _submit_and_close(self, drop_reason: str | None) -> None:
+        if drop_reason:
+            self._merger.log_dropped_steps(drop_reason)
+            return
         if self._holds_whole_version:
             self._merger.load_base(with_progress=True)
-        elif termination.is_requested:
-            self._merger.undo_frozen_edits()
         self._merger.limiter.restore_blocks()
         self._submit_progress()
         self._save_and_close()
@@ -330,15 +409,19 @@ class ContinuousSite:
             self._iterates.restore_iterates(paths)
 
     def _start_update(self) -> None:
-        self._merger.start_update(self.example_counts, self._metrics)
+        try:
+            self._merger.start_update(self.example_counts, self._metrics)
+        except (KeyboardInterrupt, SystemExit):  # a repeated SIGINT; the upload may have started
+            self._is_consistent = False
+            raise
         self._metrics = {}
 
     def _merge_version(self) -> None:
-        self._is_merging, self.limited_blocks = True, frozenset()
+        self._is_consistent, self.limited_blocks = False, frozenset()
         number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
         if number is not None:
             self._load_version(number)
-        self._is_merging = False
+        self._is_consistent = True
 
     def _load_version(self, number: int) -> None:
         self.base_version = number
@@ -355,3 +438,4 @@ class ContinuousSite:
     def _load_base(self, with_progress: bool) -> None:
         self._ranks.run_on_owner(lambda: self._merger.load_base(with_progress))
         self._ranks.broadcast_state()
+        self._boundary.record_state()

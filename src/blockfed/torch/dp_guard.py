@@ -42,6 +42,9 @@ class ModelGuard:
                 setattr(optimizer, name, partial(_switch_mode, weakref.ref(optimizer), name, model))
         _guards.update(dict.fromkeys(map(id, self._parameters), self))
 
+    def matches_tensors(self) -> bool:
+        return self._compute_checksums() == self._checksums
+
     def verify_tensors(self) -> None:
         changes = self._compute_checksums().items() - self._checksums.items()
         self._changed_names.update(name for name, _ in changes)

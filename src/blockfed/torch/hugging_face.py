@@ -7,7 +7,7 @@ from functools import partial
 from typing import Any
 
 from torch import nn
-from transformers import Trainer, TrainerCallback, TrainerState, TrainingArguments
+from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from blockfed.errors import ConfigurationError
 from blockfed.torch.callback import ContinuousCallback
@@ -47,9 +47,23 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
     def on_epoch_begin(self, *_: Any, **__: Any) -> None:
         self.batch_counter.start_epoch()
 
-    def on_step_end(self, args: TrainingArguments, state: TrainerState, *_: Any, **__: Any) -> None:
+    def on_step_end(
+        self,
+        args: TrainingArguments,
+        state: TrainerState,
+        control: TrainerControl,
+        *_: Any,
+        **__: Any,
+    ) -> None:
         self.on_substep_end(args, state)  # the Trainer omits it for a step's last batch
         self.finish_step()
+        self.on_epoch_end(args, state, control)
+
+    def on_epoch_end(
+        self, args: TrainingArguments, state: TrainerState, control: TrainerControl, **__: Any
+    ) -> None:
+        if control.should_evaluate:
+            self.copy_unchanged_progress()
 
     def on_log(self, *_: Any, logs: dict[str, Any], **__: Any) -> None:
         self.record_metrics(logs)
@@ -66,4 +80,4 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
         frame = sys._current_frames().get(thread_id)
         frames = traceback.walk_stack(frame) if frame else ()
         if all(other.f_globals.get("__name__") != Trainer.__module__ for other, _ in frames):
-            self.end_training(InterruptedError("the previous training run did not end"))
+            self.end_training(GeneratorExit())

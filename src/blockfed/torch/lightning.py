@@ -15,12 +15,9 @@ from torch import Tensor
 from blockfed.errors import BlockfedError
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.examples import convert_step_examples, find_sampler, get_length
-from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.sampled_batches import observe_sampled_batches, pop_sampled_size
 from blockfed.torch.statistics import list_frozen_buffers
 from blockfed.torch.steps import StepCounter
-from blockfed.torch.termination import termination
-from blockfed.torch.validation_backup import ValidationBackup
 from blockfed.torch.weight_copies import link_average, reset_untrained_averages
 
 NESTED_RUN_MESSAGE = (
@@ -41,7 +38,6 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     _step_count = 0
     _has_warned = False
     _missing_row_count = 0  # in this epoch's batches, relative to the sampler's `batch_size`
-    _backup: ValidationBackup | None = None  # during a validation
 
     def __init__(
         self,
@@ -65,14 +61,10 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
                 link_average(pl_module, average)
         self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
-        # A spawned rank gets no `on_exception`. At its exit, this runs before the block ends.
-        has_ranks = self.site is not None and self.site._ranks.has_peers
-        self._block.enter_context(termination.watch_loop(self._restore_backup, has_ranks))
 
     def on_train_batch_start(
         self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_index: int, *_: Any
     ) -> None:
-        self._backup = None  # the program may have caught a validation's exception
         if self._count_examples:
             self._step_examples.update(convert_step_examples(self._count_examples(batch), ()))
         else:
@@ -91,25 +83,14 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
             self._step_count = step_count
             self.record_metrics(trainer.callback_metrics)
             self.finish_step(self._sum_step_examples(trainer) if self._count_examples else None)
+        if _is_validation_due(trainer):
+            self.copy_unchanged_progress()
 
     def on_train_epoch_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         reset_untrained_averages(pl_module)  # before a callback copies them into the module
 
     def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        if self.site is None or not self.site._ranks.is_owner or is_sharded_module(pl_module):
-            return
-        earlier_callbacks = trainer.callbacks[: trainer.callbacks.index(self)]
-        if any(map(_undoes_own_edit, earlier_callbacks)):  # the copy would have that edit
-            return
-        has_average = any(hasattr(callback, "_swap_models") for callback in trainer.callbacks)
-        if has_average or any(map(_has_validation_hook, (pl_module, *trainer.callbacks))):
-            try:
-                self._backup = ValidationBackup(self.site._model, self._site_directory, has_average)
-            except OSError as error:
-                logger.warning("the weights were not copied before the validation: %s", error)
-
-    def on_validation_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        self._backup = None
+        self.copy_unchanged_progress()  # if it became due after this callback's last hook
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self.record_metrics(trainer.callback_metrics)
@@ -118,17 +99,8 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     def on_exception(
         self, trainer: Trainer, pl_module: LightningModule, exception: BaseException
     ) -> None:
-        if self._is_in_site_call:  # a nested run failed, and on_version has not returned
-            return
-        try:
-            self._restore_backup()
-        finally:
+        if not self._is_in_site_call:  # else a nested run failed, and on_version has not returned
             self.end_training(exception)
-
-    def _restore_backup(self) -> None:
-        backup, self._backup = self._backup, None
-        if backup:
-            backup.restore_tensors()
 
     def _count_batch_rows(self, trainer: Trainer, batch: Any, batch_index: int) -> int:
         """With `in_order=False`, the short batch may precede a full one that is the last."""
@@ -190,17 +162,12 @@ def _count_drawn_batches(trainer: Trainer, batch_index: int) -> int:
     return min(batch_index, yielded_count - 1) if is_restarted and yielded_count else batch_index
 
 
-def _has_validation_hook(owner: Callback | LightningModule) -> bool:
-    """Return whether `owner` runs the program's code at the start of a validation."""
-    return any(map(_is_program_hook, (owner.on_validation_start, owner.on_validation_epoch_start)))
-
-
-def _undoes_own_edit(callback: Callback) -> bool:
-    return all(map(_is_program_hook, (callback.on_validation_start, callback.on_exception)))
-
-
-def _is_program_hook(hook: object) -> bool:
-    return not str(getattr(hook, "__module__", "")).startswith(("lightning.", __name__))
+def _is_validation_due(trainer: Trainer) -> bool:
+    """Lightning has no public hook that precedes every callback's `on_validation_start`."""
+    with contextlib.suppress(AttributeError, TypeError):
+        loop: Any = trainer.fit_loop
+        return bool(loop.epoch_loop._should_check_val_fx(loop._data_fetcher))
+    return False
 
 
 def _get_batch_size(size: int, batch: Any) -> int:

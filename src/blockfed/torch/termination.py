@@ -1,4 +1,4 @@
-"""Lets a training loop end in order at SIGTERM, and when the interpreter exits inside it."""
+"""Lets a training loop end in order at a signal, and when the interpreter exits inside it."""
 
 import contextlib
 import functools
@@ -8,7 +8,6 @@ import signal
 import sys
 import threading
 import time
-import traceback
 from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NoReturn
@@ -17,61 +16,75 @@ import blockfed.site.exit_hook  # noqa: F401  # its hook must be older, so that 
 
 EXIT_STATUS = 128 + signal.SIGTERM  # as a shell reports a process that SIGTERM killed
 # The wait for the end of a step. A scheduler sends SIGKILL 10 to 30 s after SIGTERM.
-STEP_WAIT_SECONDS = 1
-RANK_STEP_WAIT_SECONDS = 10  # a rank that leaves a step alone blocks the others' collectives
+MIN_STEP_WAIT_SECONDS = 1
+MAX_STEP_WAIT_SECONDS = 10
 REPEATED_INTERRUPT_SECONDS = 10  # a dying launcher may send SIGINT once for each of its threads
 
 logger = logging.getLogger(__name__)
 
 
+class _Handler(functools.partial[None]):
+    """Its argument is the handler that it replaced, which may call an earlier `_Handler`."""
+
+
 class Termination:
-    """Turns SIGTERM into `SystemExit` while a loop runs, unless the program handles the signal."""
+    """Delays SIGTERM and SIGINT until a safe point of a loop.
+
+    SIGTERM becomes `SystemExit`, unless the program handles it.
+    """
 
     def __init__(self) -> None:
-        self._previous_handlers: dict[int, Any] = {}  # by signal
         self._exit_callbacks: list[Callable[[], object]] = []  # one for each running loop
-        self._wait_seconds: float = STEP_WAIT_SECONDS
-        self._timer: threading.Timer | None = None  # exists once an exit is due
-        self._is_deferred = self._is_overdue = self._has_raised = False
-        self._deferred_call: Callable[[], object] | None = None  # of the program's own handler
-        self._is_interrupt_deferred = self._has_interrupt_handler = False
-        self._deferred_interrupt: Callable[[], object] | None = None  # calls the SIGINT handler
-        self._interrupted_at: float | None = None  # the first SIGINT after SIGTERM
-        self.is_requested = False
+        self._wait_seconds: float = MIN_STEP_WAIT_SECONDS
+        self._timer: threading.Timer | None = None  # ends the wait for the end of a step
+        self._is_deferred = self._is_in_step = self._has_ranks = False
+        self._is_overdue = self._is_timer_signal = self._has_raised = False
+        self._deferred_calls: dict[int, Callable[[], object]] = {}  # of the program's handlers
+        self._interrupted_at: float | None = None  # of a SIGINT that is pending or has raised
+        self.is_requested = False  # SIGTERM has arrived
+        self.is_exit_due = False  # and the program does not handle it
 
     @property
-    def is_exit_due(self) -> bool:
-        return self._timer is not None
+    def is_interrupted(self) -> bool:
+        return self.is_requested or self._interrupted_at is not None
 
     def is_orderly(self, error: BaseException) -> bool:
         """After SIGTERM, any exception may be its effect, such as a dead DataLoader worker."""
-        if self.is_requested or (isinstance(error, SystemExit) and not error.code):
-            return True
-        # A handler that the program installs inside a loop replaces the one that sets the flag.
-        handler = signal.getsignal(signal.SIGTERM)
-        code = getattr(getattr(handler, "func", handler), "__code__", None)
-        frames = (frame for frame, _ in traceback.walk_tb(error.__traceback__))
-        is_exit = isinstance(error, SystemExit)
-        return is_exit and any(frame.f_code is code for frame in frames)
+        return self.is_requested or not isinstance(error, Exception)
 
     def raise_exit(self) -> NoReturn:
         self.is_requested = self._has_raised = True
-        self.install_interrupt_handler()
         raise SystemExit(EXIT_STATUS)
+
+    def record_step_start(self, optimizer: object) -> None:
+        """Delay the program's handlers, which may raise, until `finish_step` or the timeout."""
+        if _is_main_thread() and self._exit_callbacks:
+            self._is_in_step = True
+
+    def finish_step(self, step_seconds: float) -> None:
+        """Call it at a boundary, inside `defer_exit`."""
+        if not _is_main_thread():
+            return
+        self._is_in_step = False
+        if signal.SIGINT not in self._deferred_calls:  # the program has caught any earlier one
+            self._interrupted_at = None
+        if not self.is_exit_due:
+            self._cancel_timer()
+        self._set_wait_seconds(2 * step_seconds)
 
     @contextlib.contextmanager
     def watch_loop(self, end_loop: Callable[[], object], has_ranks: bool = False) -> Iterator[None]:
-        """Handle SIGTERM in the block, and call `end_loop` if the interpreter exits in it."""
+        """Handle the signals in the block, and call `end_loop` if the interpreter exits in it."""
         if not _is_main_thread():  # only that receives signals, and other threads may outlive it
             yield
             return
-        is_ignored = signal.getsignal(signal.SIGTERM) in (None, signal.SIG_IGN)
-        if not self._exit_callbacks and not is_ignored:
+        if not self._exit_callbacks:
             self.reset_state()
-            self._replace_handler(signal.SIGTERM, self._handle_signal)
         self._exit_callbacks.append(end_loop)
-        self._wait_seconds = RANK_STEP_WAIT_SECONDS if has_ranks else STEP_WAIT_SECONDS
+        self._has_ranks = has_ranks
+        self._set_wait_seconds(0)
         try:
+            self._wrap_handlers()
             yield
         except (SystemExit, KeyboardInterrupt) as error:
             if self.is_exit_due and _follows_generator_exit(error):
@@ -82,60 +95,41 @@ class Termination:
                 self._exit_callbacks.remove(end_loop)
             if not self._exit_callbacks and _is_main_thread():
                 is_signal_pending = self.is_exit_due and not self._has_raised
-                self.reset_state()
+                try:
+                    self.call_deferred_handler()
+                    self.call_deferred_handler(signal.SIGINT)
+                finally:
+                    self.reset_state()
                 if is_signal_pending:  # the signal's default action would skip `finally` clauses
                     _terminate_if_ignored(exit_error := SystemExit(EXIT_STATUS))
                     raise exit_error
 
     @contextlib.contextmanager
     def defer_exit(self, is_deferred: bool = True) -> Iterator[None]:
-        """Delay the effects of SIGTERM and of a later SIGINT. `is_deferred=False` allows them."""
+        """Delay the effects of both signals in a loop. `is_deferred=False` allows them."""
         if not _is_main_thread():
             yield
             return
-        with self.defer_interrupt_if_requested(is_deferred):
-            was_deferred, self._is_deferred = self._is_deferred, is_deferred
-            try:
-                if not is_deferred:
-                    self.call_deferred_handler()
-                self._raise_if_overdue()
-                yield
-            finally:
-                self._is_deferred = was_deferred
-                if not was_deferred:
-                    self.call_deferred_handler()
-        self._raise_if_overdue()
-
-    @contextlib.contextmanager
-    def defer_interrupt_if_requested(self, is_deferred: bool = True) -> Iterator[None]:
-        """Delay a SIGINT that follows SIGTERM: a launcher's death sends its ranks one."""
-        if not _is_main_thread():
-            yield
-            return
-        was_deferred, self._is_interrupt_deferred = self._is_interrupt_deferred, is_deferred
+        was_deferred, self._is_deferred = self._is_deferred, is_deferred
         try:
-            self.install_interrupt_handler()
-            self._deliver_interrupt()
+            self._wrap_handlers()
+            self._deliver_signals()
             yield
         finally:
-            self._is_interrupt_deferred = was_deferred
-            self._deliver_interrupt()
+            self._wrap_handlers()  # `on_version` may have replaced one
+            self._is_deferred = was_deferred
+            self._deliver_signals()
 
-    def install_interrupt_handler(self, is_forced: bool = False) -> None:
-        if self._has_interrupt_handler and not is_forced:
-            return  # a newer handler of the program may call `_handle_interrupt`
-        is_handled = self.is_requested and self._exit_callbacks and _is_main_thread()
-        if is_handled and callable(signal.getsignal(signal.SIGINT)):
-            self._replace_handler(signal.SIGINT, self._handle_interrupt)
-            self._has_interrupt_handler = True
+    defer_interrupt_if_requested = defer_exit
 
-    def call_deferred_handler(self) -> None:
-        if _is_main_thread() and (call := self._deferred_call):
-            self._deferred_call = None
+    def call_deferred_handler(self, number: int = signal.SIGTERM) -> None:
+        if _is_main_thread() and (call := self._deferred_calls.pop(number, None)):
             call()
+            if number == signal.SIGINT:
+                self._interrupted_at = None
 
     def end_loops(self) -> None:
-        with self.defer_interrupt_if_requested():
+        with self.defer_exit():
             for end_loop in self._exit_callbacks[::-1]:
                 try:
                     end_loop()
@@ -144,104 +138,112 @@ class Termination:
 
     def reset_state(self) -> None:
         """Restore each signal handler, unless the program has replaced it since."""
-        own_handlers = self._handle_signal, self._handle_interrupt, _ignore_signal
-        for number, handler in self._previous_handlers.items():
-            if signal.getsignal(number) in own_handlers:
-                signal.signal(number, handler)
-        if self._timer:
-            self._timer.cancel()
-        self._exit_callbacks, self._timer, self._deferred_call = [], None, None
-        self._deferred_interrupt = self._interrupted_at = None
-        self.is_requested = self._is_overdue = self._has_raised = False
-        self._has_interrupt_handler = False
+        self.is_exit_due = False
+        self._cancel_timer()
+        for number in (signal.SIGTERM, signal.SIGINT, signal.SIGCHLD):
+            if isinstance(handler := signal.getsignal(number), _Handler):
+                signal.signal(number, handler.args[0])
+        self._exit_callbacks, self._deferred_calls, self._interrupted_at = [], {}, None
+        self.is_requested = self._has_raised = self._is_in_step = self._is_timer_signal = False
 
-    def _replace_handler(self, number: int, handler: Callable[[int, Any], None]) -> None:
-        if signal.getsignal(number) != handler:
-            self._previous_handlers[number] = signal.getsignal(number)
-            signal.signal(number, handler)
+    def _set_wait_seconds(self, seconds: float) -> None:
+        """A rank that leaves a step alone blocks the others' collectives."""
+        minimum = MAX_STEP_WAIT_SECONDS if self._has_ranks else MIN_STEP_WAIT_SECONDS
+        self._wait_seconds = min(max(minimum, seconds), MAX_STEP_WAIT_SECONDS)
 
-    def _handle_interrupt(self, number: int, frame: FrameType | None) -> None:
-        call_handler = functools.partial(self._previous_handlers[number], number, frame)
+    def _wrap_handlers(self) -> None:
+        for number in (signal.SIGTERM, signal.SIGINT) if self._exit_callbacks else ():
+            _wrap_handler(number, self._handle_signal)
+
+    def _handle_signal(self, handler: Any, number: int, frame: FrameType | None) -> None:
+        if self._is_timer_signal:
+            self._is_timer_signal = False
+            self._deliver_signals()
+            return
+        if number == signal.SIGTERM and self._exit_callbacks:
+            self.is_requested = True  # first, because a SIGINT may raise at any function call
+            # A scheduler signals DataLoader workers too, and PyTorch's handler raises at any line.
+            if callable(signal.getsignal(signal.SIGCHLD)):
+                _wrap_handler(signal.SIGCHLD, lambda *_: None)  # SIG_IGN would lose exit statuses
+        current = signal.getsignal(number)
+        # Otherwise the program's newer handler has called this one, and ends the job itself.
+        is_installed = isinstance(current, _Handler) and current.args[0] is handler
+        if not (is_installed and self._exit_callbacks):
+            if callable(handler):
+                handler(number, frame)
+            elif is_installed:  # the last loop ended on another thread
+                _terminate_process()
+            return
+        if not callable(handler):
+            self.is_exit_due = True
+        elif number == signal.SIGTERM:
+            self._deferred_calls[number] = functools.partial(handler, number, frame)
+        else:
+            self._record_interrupt(functools.partial(handler, number, frame))
+        self._deliver_signals()
+
+    def _record_interrupt(self, call_handler: Callable[[], object]) -> None:
         if self._interrupted_at is None:
-            self._interrupted_at, self._deferred_interrupt = time.monotonic(), call_handler
-            if self._is_interrupt_deferred:
+            self._interrupted_at = time.monotonic()
+            self._deferred_calls[signal.SIGINT] = call_handler
+            if self._is_deferred:
                 _report_deferred_interrupt()
-            self._deliver_interrupt()
         elif time.monotonic() - self._interrupted_at < REPEATED_INTERRUPT_SECONDS:
             _report_deferred_interrupt()
         else:  # the exit may wait without a timeout
-            self._deferred_interrupt = None
+            self._deferred_calls.pop(signal.SIGINT, None)
             call_handler()
 
-    def _deliver_interrupt(self) -> None:
-        if not self._is_interrupt_deferred and (call_handler := self._deferred_interrupt):
-            self._deferred_interrupt = None
-            call_handler()
-
-    def _handle_signal(self, number: int, frame: FrameType | None) -> None:
-        self.is_requested = self._exit_callbacks != []  # a SIGINT may raise at any function call
-        try:
-            self.install_interrupt_handler()
-        finally:
-            self.install_interrupt_handler()  # if a SIGINT has interrupted the first call
-        # A scheduler signals DataLoader workers too, and PyTorch's handler would raise at any line.
-        if self.is_requested and callable(signal.getsignal(signal.SIGCHLD)):
-            self._replace_handler(signal.SIGCHLD, _ignore_signal)
-        if callable(self._previous_handlers[number]):
-            self._deferred_call = functools.partial(self._call_previous_handler, number, frame)
-            if not self._is_deferred or self._previous_handlers[number] is _ignore_signal:
-                self.call_deferred_handler()
-        elif signal.getsignal(number) != self._handle_signal:
-            pass  # the program's newer handler has called this one, and ends the job itself
-        elif not self.is_requested:  # the last loop ended on another thread
-            self.reset_state()
-            signal.raise_signal(number)
-        elif self._timer is None:
-            self._timer = threading.Timer(self._wait_seconds, self._interrupt_main_thread)
+    def _deliver_signals(self) -> None:
+        is_waiting = self._is_in_step and not self._is_overdue
+        if self._timer is None and (self.is_exit_due or (is_waiting and self._deferred_calls)):
+            number = next(iter(self._deferred_calls), signal.SIGTERM)
+            self._timer = threading.Timer(self._wait_seconds, self._interrupt_main_thread, [number])
             self._timer.daemon = True
-            self._timer.start()
-        else:
-            self._raise_if_overdue()
-
-    def _call_previous_handler(self, number: int, frame: FrameType | None) -> None:
-        handler = self._previous_handlers[number]
-        self._previous_handlers[number] = _ignore_signal  # it may call `_handle_signal` in turn
-        try:
-            handler(number, frame)
-        finally:
-            self._previous_handlers[number] = handler
-
-    def _interrupt_main_thread(self) -> None:
-        self._is_overdue = True
-        signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGTERM)
-
-    def _raise_if_overdue(self) -> None:
-        if self._is_overdue and not (self._is_deferred or self._has_raised):
+            with contextlib.suppress(RuntimeError):  # Python 3.12 starts no thread at its exit
+                self._timer.start()
+        if self._is_deferred or is_waiting:
+            return
+        self.call_deferred_handler()
+        self.call_deferred_handler(signal.SIGINT)
+        if self.is_exit_due and self._is_overdue and not self._has_raised:
             self.raise_exit()
+
+    def _interrupt_main_thread(self, number: int) -> None:
+        self._is_overdue = self._is_timer_signal = True
+        signal.pthread_kill(threading.main_thread().ident or 0, number)
+
+    def _cancel_timer(self) -> None:
+        if self._timer and self._timer.is_alive():
+            self._timer.cancel()
+            self._timer.join()  # its signal must not reach another handler
+        self._timer, self._is_overdue = None, False
 
 
 @contextlib.contextmanager
 def defer_interrupt() -> Iterator[Callable[[], bool]]:
-    """Raise `KeyboardInterrupt` only after the block. The yielded function tells if one is due."""
-    numbers: list[int] = []
-    if not _is_main_thread() or signal.getsignal(signal.SIGINT) is not signal.default_int_handler:
-        yield lambda: False
-        return
-    signal.signal(signal.SIGINT, lambda number, _: numbers.append(number))
-    try:
-        yield lambda: bool(numbers)
-    finally:
-        signal.signal(signal.SIGINT, signal.default_int_handler)
-        termination.install_interrupt_handler(is_forced=True)  # if SIGTERM has arrived in the block
-        if numbers and callable(handler := signal.getsignal(signal.SIGINT)):
-            handler(signal.SIGINT, None)
+    with termination.defer_exit():
+        yield lambda: termination.is_interrupted
+
+
+def _wrap_handler(number: int, function: Callable[..., None]) -> None:
+    handler = signal.getsignal(number)
+    is_handled = callable(handler) or (number, handler) == (signal.SIGTERM, signal.SIG_DFL)
+    if is_handled and not isinstance(handler, _Handler):
+        signal.signal(number, _Handler(function, handler))
+
+
+def _terminate_process() -> NoReturn:
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.raise_signal(signal.SIGTERM)
+    os._exit(EXIT_STATUS)  # the kernel discards that signal for process 1 of a container
 
 
 def _report_deferred_interrupt() -> None:
     """Write to the file descriptor, because `logging` and `sys.stderr` are not reentrant."""
     message = (
-        "blockfed: SIGINT does not interrupt the exit after SIGTERM, which saves the training; "
-        f"repeat it after {REPEATED_INTERRUPT_SECONDS} s to interrupt that exit\n"
+        "blockfed: SIGINT takes effect once the training is saved; "
+        f"repeat it after {REPEATED_INTERRUPT_SECONDS} s to interrupt at once\n"
     )
     with contextlib.suppress(OSError):
         os.write(2, message.encode())
@@ -259,7 +261,7 @@ def _terminate_if_ignored(error: BaseException) -> None:
 
     def handle_ignored_error(arguments: Any) -> None:
         if arguments.exc_value is error:
-            signal.raise_signal(signal.SIGTERM)
+            _terminate_process()
         previous_hook(arguments)
 
     sys.unraisablehook = handle_ignored_error
@@ -267,10 +269,6 @@ def _terminate_if_ignored(error: BaseException) -> None:
 
 def _is_main_thread() -> bool:
     return threading.current_thread() is threading.main_thread()
-
-
-def _ignore_signal(_number: int, _frame: FrameType | None) -> None:
-    """Unlike SIG_IGN for SIGCHLD, this keeps the children's exit statuses."""
 
 
 termination = Termination()
