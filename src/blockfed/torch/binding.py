@@ -24,6 +24,8 @@ from blockfed.torch.naming import (
 from blockfed.torch.quantized import validate_quantized_tensors
 from blockfed.torch.weight_copies import copy_tensors
 
+PRUNED_SUFFIX = "_orig"  # `torch.nn.utils.prune` appends it to the unmasked parameter's name
+
 Arrays = Mapping[str, NDArray[Any]]
 
 
@@ -45,10 +47,16 @@ class ModelMismatchError(ConfigurationError):
             "incompatible": self.conflicts,
         }
         details = (f"{label}: {format_names(names)}" for label, names in faults.items() if names)
+        summary = f"the module does not match the federation's model; {'; '.join(details)}"
+        if match_names([name + PRUNED_SUFFIX for name in self.missing], self.unexpected):
+            return (
+                f"{summary}. If pruning has renamed those parameters, call "
+                "torch.nn.utils.prune.remove directly after it; under Lightning's ModelPruning, in "
+                "the module's on_train_epoch_end. Apply spectral_norm before write_initial_model"
+            )
         return (
-            f"the module does not match the federation's model; {'; '.join(details)}. If the "
-            "architecture is right, the operator should write that model from the module, with "
-            "write_initial_model: a published file may have other tensor names"
+            f"{summary}. If the architecture is right, the operator should write that model from "
+            "the module, with write_initial_model: a published file may have other tensor names"
         )
 
 

@@ -3,15 +3,14 @@
 No update may use these tensors. See journal/bug-pruning-mask.md.
 """
 
+import copy
 from collections.abc import Collection, Mapping
 
 from torch import Tensor
 
 from blockfed.site.tensor_names import match_names
-from blockfed.torch.binding import ModelBinding, ModelMismatchError
+from blockfed.torch.binding import PRUNED_SUFFIX, ModelBinding, ModelMismatchError
 from blockfed.torch.naming import get_state_tensors
-
-PRUNED_SUFFIX = "_orig"  # `torch.nn.utils.prune` appends it to the unmasked parameter's name
 
 
 def find_bound_tensors(binding: ModelBinding, names: Collection[str]) -> dict[str, Tensor]:
@@ -21,6 +20,21 @@ def find_bound_tensors(binding: ModelBinding, names: Collection[str]) -> dict[st
     if missing_names := set(names) - matches.keys():
         raise ModelMismatchError(missing_names, (), ())
     return {name: state[matches[name]] for name in names}
+
+
+def rebind_shared_tensors(binding: ModelBinding) -> ModelBinding:
+    """Return a copy of the earlier `binding` that has the module's current shared tensors."""
+    tensors = find_bound_tensors(binding, binding.shared_tensors)
+    if names := [
+        name for name, x in tensors.items() if x.shape != binding.schema.tensors[name].shape
+    ]:
+        raise ModelMismatchError((), (), names)
+    result = copy.copy(binding)
+    result.shared_tensors, result.tensors = tensors, binding.tensors | tensors
+    result.block_tensors = copy.copy(binding.block_tensors)
+    for block in binding.shared_blocks:
+        result.block_tensors[block] = {name: tensors[name] for name in binding.block_tensors[block]}
+    return result
 
 
 def match_renamed_tensors(names: Collection[str], state: Mapping[str, object]) -> dict[str, str]:

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import uuid
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 from torch import Tensor
@@ -16,8 +16,10 @@ from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.changes import ChangeKind, classify_change
 from blockfed.storage.model_file import ModelFile
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
-from blockfed.torch.binding import ModelBinding
+from blockfed.torch.binding import ModelBinding, ModelMismatchError
+from blockfed.torch.last_binding import rebind_shared_tensors
 from blockfed.torch.progress import write_tensors
+from blockfed.torch.session import SAVE_ERRORS, SiteSession
 
 UNSUBMITTED_FILE_NAME = "unsubmitted.safetensors"
 STEP_COUNT_KEY = "blockfed.step_count"
@@ -69,6 +71,33 @@ def save_unsubmitted_training(
         path,
     )
     _delete_earlier_files(path, base, max_staleness)
+
+
+@contextlib.contextmanager
+def save_on_mismatch(
+    session: SiteSession,
+    base: Version,
+    omitted_blocks: Collection[str],
+    step_count: int,
+    max_staleness: int,
+) -> Iterator[None]:
+    """Write that file through the last valid binding, if the body raises `ModelMismatchError`."""
+    try:
+        yield
+    except ModelMismatchError:
+        try:
+            if not session.privacy:  # `blockfed submit` refuses every file under a budget
+                binding, directory = (
+                    rebind_shared_tensors(session.binding),
+                    session.client.directory,
+                )
+                session.revert_check.verify(binding)
+                save_unsubmitted_training(
+                    binding, base, directory, omitted_blocks, step_count, max_staleness
+                )
+        except SAVE_ERRORS as error:
+            logger.error("the training since version %d was not saved: %s", base.number, error)
+        raise
 
 
 def _delete_earlier_files(path: Path, version: Version, max_staleness: int) -> None:
