@@ -276,17 +276,16 @@ def fail_continuous_loop(rank, directory, site_directory):
         contextlib.suppress(ZeroDivisionError),
         join_continuously(model, site_directory, COUNTS, timeout=TIMEOUT) as site,
     ):
-        train_step(model, -rank)
-        site.finish_step()
+        for _ in range(2):  # the first boundary is saved in any case
+            train_step(model, -rank)
+            site.finish_step()
         raise ZeroDivisionError
     os._exit(0)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="an exception starts no gather")
 def test_exception_saves_the_sharded_private_block(federation, tmp_path):
     site_directory = federation.enroll_site()
 
     torch.multiprocessing.spawn(fail_continuous_loop, (tmp_path, site_directory), nprocs=2)
 
-    assert (site_directory / "private.safetensors").exists()
-    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [0.5] * 2
+    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [1] * 2

@@ -140,8 +140,8 @@ def test_exit_from_a_hugging_face_callback_submits_the_steps(federation, tmp_pat
     assert federation.fetch_values("common", 2) == [1, 0]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="Lightning kills the first rank")
-def test_slow_save_outlasts_an_exception_on_another_rank(federation, tmp_path):
+def test_first_private_step_outlasts_a_kill_during_a_slow_save(federation, tmp_path):
     run_job(LIGHTNING_JOB, site_directory := federation.enroll_site(), tmp_path)
 
-    assert (site_directory / "private.safetensors").exists()
+    values = load_file(site_directory / "private.safetensors")["local"]
+    assert values[values != 0].tolist() == [0.5, 0.5]  # one example of each rank
