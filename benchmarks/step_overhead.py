@@ -1,6 +1,6 @@
 """Measures the CPU time that `join_continuously` adds to a training step, between its exchanges.
 
-    python -m benchmarks.step_overhead [WIDTH] [STEP_COUNT]
+    python -m benchmarks.step_overhead [WIDTH] [STEP_COUNT] [BATCH_SIZE]
 
 The model has more matrices than the site samples. A process with a site and one without alternate
 single steps on one core, so that other load affects both alike. The times include every thread.
@@ -30,7 +30,7 @@ def build_model(width):
     )
 
 
-def serve_steps(connection, width, site_directory):
+def serve_steps(connection, width, batch_size, site_directory):
     """Answer each request with the CPU time of the process after one more step."""
     torch.set_num_threads(1)
     model = build_model(width)
@@ -39,7 +39,7 @@ def serve_steps(connection, width, site_directory):
         join_continuously(model, site_directory, COUNTS) if site_directory else ExitStack() as site
     ):
         while connection.recv():
-            inputs = torch.randn(64, width)
+            inputs = torch.randn(batch_size, width)
             optimizer.zero_grad()
             (model(inputs) - inputs).square().mean().backward()
             optimizer.step()
@@ -48,12 +48,12 @@ def serve_steps(connection, width, site_directory):
             connection.send(time.process_time())
 
 
-def measure_step_milliseconds(width, step_count, site_directory):
+def measure_step_milliseconds(width, step_count, batch_size, site_directory):
     """Return the mean without and with a site."""
     context, processes, times = multiprocessing.get_context("spawn"), {}, []
     for directory in (None, site_directory):
         connection, child_connection = context.Pipe()
-        arguments = child_connection, width, directory
+        arguments = child_connection, width, batch_size, directory
         processes[connection] = context.Process(target=serve_steps, args=arguments)
         processes[connection].start()
     for _ in range(step_count + 2):
@@ -66,7 +66,7 @@ def measure_step_milliseconds(width, step_count, site_directory):
     return np.subtract(times[-2:], times[2:4]) / step_count * 1e3
 
 
-def main(width=384, step_count=150):
+def main(width=384, step_count=150, batch_size=64):
     os.environ |= ALLOCATOR_SETTINGS
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -75,7 +75,9 @@ def main(width=384, step_count=150):
         os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
         for index in range(PAIR_COUNT):
             site_directory = cluster.enroll_site(f"site-{index}")
-            baseline, joined = measure_step_milliseconds(width, step_count, site_directory)
+            baseline, joined = measure_step_milliseconds(
+                width, step_count, batch_size, site_directory
+            )
             print(f"{baseline:.2f} ms alone, {joined:.2f} ms in a site: {baseline / joined:.1%}")
 
 

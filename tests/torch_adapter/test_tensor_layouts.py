@@ -1,11 +1,10 @@
-"""Backups and samples accept tensors with unusual layouts."""
+"""A boundary accepts tensors with unusual layouts."""
 
 import pytest
 import torch
-from blockfed.torch.reload_log import ReloadLog
 from torch import nn
 
-from blockfed.torch.validation_backup import ValidationBackup
+from blockfed.torch.boundary import Boundary
 
 TENSORS = {
     "conjugate": lambda: torch.full((3,), 1j).conj(),
@@ -16,21 +15,25 @@ TENSORS = {
 
 
 @pytest.mark.parametrize("name", TENSORS)
-def test_validation_backup_restores_a_buffer_beside_a_frozen_parameter(tmp_path, name):
+def test_boundary_restores_a_buffer_and_a_frozen_parameter(tmp_path, name):
     model = nn.Module()
     model.buffer = nn.Buffer(TENSORS[name]())
     model.frozen = nn.Parameter(TENSORS[name](), requires_grad=False)
-    backup = ValidationBackup(model, tmp_path, copies_frozen_parameters=False)
+    boundary = Boundary(model, tmp_path)
+    boundary.copy_values()
     model.buffer.zero_()
+    model.frozen.zero_()
 
-    backup.restore_tensors()
-
+    assert boundary.restore_values()
     assert torch.equal(model.buffer, TENSORS[name]())
+    assert torch.equal(model.frozen, TENSORS[name]())
 
 
-def test_reload_log_skips_lazy_parameters():
+def test_boundary_skips_lazy_parameters():
     model = nn.Sequential(nn.Linear(2, 2), nn.LazyLinear(2))
-    log = ReloadLog(model)
-    model[0].weight.data += 1
+    boundary = Boundary(model)
+    boundary.record_state()
+    assert boundary.matches_module()
 
-    assert log.record_start() == ["0.weight"]
+    model[0].weight.data += 1
+    assert not boundary.matches_module()

@@ -13,7 +13,7 @@ import torch
 from torch import Tensor, nn
 
 from blockfed.torch.arrays import synchronize_devices
-from blockfed.torch.binding import ModelBinding
+from blockfed.torch.binding import PRUNED_SUFFIX, ModelBinding
 from blockfed.torch.checksums import ChecksumReader, Checksums, are_checksums_equal, group_by_type
 from blockfed.torch.dp_guard import find_guard
 from blockfed.torch.evaluation_state import enter_training_mode
@@ -182,8 +182,8 @@ class _Record:
     def can_restore(self, parameters: Tensors, buffers: Tensors) -> bool:
         if _describe_tensors(buffers) != _describe_tensors(self._buffers):
             return False
-        if self.copy is not None:
-            return _describe_tensors(parameters) == _describe_tensors(self.copy)
+        if self.copy and _describe_tensors(parameters) == _describe_tensors(self.copy):
+            return True
         return self.matches_parameters(parameters)
 
     def restore_values(self, parameters: Tensors, buffers: Tensors) -> None:
@@ -199,7 +199,8 @@ class _Record:
 
 def find_private_paths(binding: ModelBinding) -> list[str]:
     ids, model = set(map(id, binding.private_tensors.values())), binding.model
-    return [path for path, x in (*model.named_parameters(), *model.named_buffers()) if id(x) in ids]
+    tensors = (*model.named_parameters(), *model.named_buffers())
+    return [path + suffix for path, x in tensors if id(x) in ids for suffix in ("", PRUNED_SUFFIX)]
 
 
 def _is_packed_buffer(buffer: Tensor) -> bool:

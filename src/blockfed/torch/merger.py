@@ -4,7 +4,8 @@ B is the base, L the live module, Z the snapshot and G the next version. An upda
 its final outcome, a kept block stays L, and any other becomes G + (L - Z) / 2. No part of Z - B
 remains in a block that may have counted. See journal/continuous-training.md.
 
-The caller restores the limiter's blocks before each snapshot, merge, extension and save.
+The caller restores the limiter's blocks before each snapshot, merge, extension and save, and
+defers signals during them.
 """
 
 import logging
@@ -43,7 +44,7 @@ from blockfed.torch.resume import Resumption, wait_for_resumed_updates
 from blockfed.torch.revert_check import StaleWeightsError
 from blockfed.torch.session import SAVE_ERRORS, SiteSession, convert_metrics
 from blockfed.torch.snapshot import Snapshot, carry_change, select_tensors
-from blockfed.torch.termination import defer_interrupt, termination
+from blockfed.torch.termination import termination
 from blockfed.torch.transfer import BackgroundTransfer
 
 STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for this site
@@ -119,7 +120,6 @@ class Merger:
         self.limiter.count_step(example_counts, step_counts)
         self._session.revert_check.finish_step()
         self._session.record_private_step()
-        self._session.record_step_end()
         self._step_count += not self.limiter.is_complete
         if self._poll.done():
             self._record_info(self._poll.result())
@@ -171,23 +171,22 @@ class Merger:
         trained_counts = self._example_counter.compute_trained_counts(example_counts, weights)
         update = replace(update, trained_counts=trained_counts)
         self._example_counts = dict(example_counts)
-        with defer_interrupt():
-            self._unsent_progress = None  # if the copy fails, the buffer has neither state
-            self._take_snapshot()
-            kept, offer = self._kept_blocks, self._kept_blocks.build_offer(update)
-            log_drop(kept.blocks.keys() - offer.blocks, "no update offers it again")
-            kept.discard_blocks(kept.blocks.keys() - offer.blocks)
-            examples, self._kept_blocks = self._example_counter.snapshot_counts, offer
-            self._unsent_progress = _UnsentProgress(kept, set(offer.blocks), examples, step_count)
-            write, session, omitted = None, self._session, self._omitted_progress
-            if weights:
-                arrays = {name: convert_to_array(x) for name, x in self._snapshot.tensors.items()}
-                values = self._select_values(offer.blocks, is_live=False)
-                offered = offer.build_progress(self.base.id, values, examples)
-                write = OutboxWrite(session, update, arrays, offered, omitted)
-            else:
-                session.progress_store.delete_progress(omitted)
-            self._transfer = BackgroundTransfer(session, self.base.id, write)
+        self._unsent_progress = None  # if the copy fails, the buffer has neither state
+        self._take_snapshot()
+        kept, offer = self._kept_blocks, self._kept_blocks.build_offer(update)
+        log_drop(kept.blocks.keys() - offer.blocks, "no update offers it again")
+        kept.discard_blocks(kept.blocks.keys() - offer.blocks)
+        examples, self._kept_blocks = self._example_counter.snapshot_counts, offer
+        self._unsent_progress = _UnsentProgress(kept, set(offer.blocks), examples, step_count)
+        write, session, omitted = None, self._session, self._omitted_progress
+        if weights:
+            arrays = {name: convert_to_array(x) for name, x in self._snapshot.tensors.items()}
+            values = self._select_values(offer.blocks, is_live=False)
+            offered = offer.build_progress(self.base.id, values, examples)
+            write = OutboxWrite(session, update, arrays, offered, omitted)
+        else:
+            session.progress_store.delete_progress(omitted)
+        self._transfer = BackgroundTransfer(session, self.base.id, write)
 
     def await_resumed_updates(self) -> None:
         """Train on while an earlier process's update is pending. Call it after the first load."""
@@ -206,7 +205,6 @@ class Merger:
             self._session, record.base, None, record.update_id, is_resumed=True
         )
 
-    @defer_interrupt()
     def prepare_merge(self) -> int | None:
         """Compute the merged values, and return the next version's number if there is one."""
         assert self._transfer is not None
@@ -244,11 +242,6 @@ class Merger:
         if with_progress:
             self._merged_arrays = {}
             session.selector.start_round(session.binding)
-
-    def undo_frozen_edits(self) -> None:
-        base = self._open_base()
-        self._session.undo_frozen_edits(lambda name: convert_to_tensor(base[name]))
-        self._session.log_trained_edits()
 
     def start_report(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
@@ -308,7 +301,7 @@ class Merger:
             if info.status.latest_version == transfer.base.number:
                 seconds += info.seconds_to_deadline
         deadline = time.monotonic() + (seconds if timeout is None else min(seconds, timeout))
-        while not (self.is_merge_due or termination.is_requested):
+        while not (self.is_merge_due or termination.is_interrupted):
             if (seconds_left := deadline - time.monotonic()) <= 0:
                 return
             wait([transfer.result], min(seconds_left, EXIT_POLL_SECONDS))

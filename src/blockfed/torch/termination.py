@@ -116,7 +116,8 @@ class Termination:
             self._deliver_signals()
             yield
         finally:
-            self._wrap_handlers()  # `on_version` may have replaced one
+            if not is_deferred:  # the program has run, and may have replaced a handler
+                self._wrap_handlers()
             self._is_deferred = was_deferred
             self._deliver_signals()
 
