@@ -2,14 +2,18 @@
 
 import contextlib
 import copy
+import itertools
 import sys
 
 import pytest
 import torch
 import transformers
 from safetensors.torch import load_file
-from schedulefree import AdamWScheduleFree, ScheduleFreeWrapper
+from schedulefree import AdamWScheduleFree, AdamWScheduleFreeReference, ScheduleFreeWrapper
+from torch.testing import assert_close
 
+from blockfed.errors import ConfigurationError
+from blockfed.testing.faults.experiment import poll_until
 from blockfed.torch import StaleWeightsError, join_continuously
 from blockfed.torch.hugging_face import FederationCallback
 from tests.torch_adapter.step_model import TIMEOUT
@@ -21,6 +25,7 @@ from tests.torch_adapter.test_program_edits import (
     enter_round,
     take_steps,
 )
+from tests.torch_adapter.test_termination import terminate_and_wait
 
 PRIVATE_BLOCKS = """
     { name = "trunk", tensors = ["weight"], modalities = ["report"] },
@@ -70,7 +75,118 @@ def test_held_rounds_equal_uninterrupted_training(
     assert "uncounted training" not in caplog.text
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the loop reads the current mode")
+OPTIMIZERS = {
+    "in_place": lambda parameters: AdamWScheduleFree(parameters, STEP_SIZE),
+    "reference": lambda parameters: AdamWScheduleFreeReference(parameters, STEP_SIZE),
+    "wrapper": lambda parameters: ScheduleFreeWrapper(torch.optim.SGD(parameters, STEP_SIZE)),
+}
+
+
+def set_mode(optimizer, mode):
+    getattr(optimizer, mode)()
+
+
+def run_job(model, optimizer, directory, ending, step_mode, exit_mode):
+    """Take 10 steps. The optimizer is in `step_mode` at each `finish_step`."""
+    is_round = ending in ("submit", "sigterm")
+    block = join_continuously(model, directory, COUNTS, timeout=TIMEOUT)
+    with (
+        contextlib.suppress(SystemExit),
+        enter_round(model, directory) if is_round else block as site,
+    ):
+        for _ in range(10):
+            optimizer.train()
+            take_steps(model.weight, 1, optimizer)
+            set_mode(optimizer, step_mode)
+            site.finish_step(*[COUNTS] * is_round, example_count=1)
+        set_mode(optimizer, exit_mode)
+        if ending == "submit":
+            site.submit(COUNTS)
+        elif ending == "exit":
+            sys.exit(0)
+        elif ending == "sigterm":
+            terminate_and_wait()
+    if ending == "sigterm":
+        with enter_round(copy.deepcopy(model), directory) as training_round:
+            training_round.submit(COUNTS)
+
+
+@pytest.mark.parametrize(
+    ("kind", "ending"),
+    [("in_place", ending) for ending in ("return", "exit")]
+    + [("wrapper", "exit"), ("reference", "return")],
+)
+def test_update_has_the_steps_in_the_mode_of_the_load(tmp_path, kind, ending):
+    """One job for each mode at the entry, at `finish_step` and at the exit."""
+    model, reference = (create_model(weight=(16, 16), local=(16,)) for _ in range(2))
+    optimizer, reference_optimizer = (OPTIMIZERS[kind](x.parameters()) for x in (model, reference))
+    for pair in ((model, optimizer), (reference, reference_optimizer)):
+        pair[0].local.grad = torch.ones(16)
+        train_round(*pair, 200)
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        expected_steps = 0
+        for load_mode, step_mode, exit_mode in itertools.product(["train", "eval"], repeat=3):
+            set_mode(reference_optimizer, load_mode)
+            start = reference.weight.detach().clone()
+            train_round(reference, reference_optimizer, 10)
+            set_mode(reference_optimizer, load_mode)
+            expected_steps += (reference.weight.detach() - start) / STEP_SIZE
+            set_mode(reference_optimizer, exit_mode)
+
+            set_mode(optimizer, load_mode)
+            run_job(model, optimizer, federation.site_directory, ending, step_mode, exit_mode)
+
+            assert torch.allclose(federation.commit_steps()["weight"], expected_steps, atol=0.1)
+            saved_values = load_file(federation.site_directory / "private.safetensors")["local"]
+            assert torch.allclose(saved_values, reference.local, atol=1e-5)
+            assert torch.equal(saved_values, model.local)
+
+
+@pytest.mark.parametrize(("load_mode", "step_mode"), [("train", "eval"), ("eval", "train")])
+def test_merge_in_the_other_mode_evaluates_the_version(tmp_path, load_mode, step_mode):
+    (model, optimizer), evaluated = create_trainer(200), {}
+
+    def evaluate_version(site):
+        optimizer.eval()
+        evaluated[site.base_version] = copy.deepcopy(model)
+        optimizer.train()
+
+    start, options = model.weight.detach().clone(), {"steps_per_round": 1, "timeout": TIMEOUT}
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        set_mode(optimizer, load_mode)
+        with join_continuously(
+            model, federation.site_directory, COUNTS, on_version=evaluate_version, **options
+        ) as site:
+            train_round(model, optimizer, 10)
+            set_mode(optimizer, step_mode)
+            trained = copy.deepcopy(model)
+            site.finish_step()
+            site.wait_for_upload()
+            version = start + STEP_SIZE * federation.commit_steps()["weight"]
+            assert poll_until(lambda: site.finish_step() or site.base_version, TIMEOUT)
+            assert_close(model.state_dict(), trained.state_dict(), atol=5e-5, rtol=0)
+
+    assert torch.allclose(evaluated[1].weight, version, atol=1e-6)
+    assert torch.allclose(evaluated[1].local, create_trainer(210)[0].local, atol=1e-6)
+
+
+def test_checkpoint_between_two_switches_is_stale(tmp_path):
+    model, optimizer = create_trainer(20)
+    checkpoint = copy.deepcopy(model.state_dict())
+    initial_model = copy.deepcopy(model)
+    initial_model.weight.data.normal_()
+    with (
+        EditFederation(tmp_path, initial_model, 1, PRIVATE_BLOCKS) as federation,
+        enter_round(model, federation.site_directory) as training_round,
+    ):
+        train_round(model, optimizer, 5)
+        model.load_state_dict(checkpoint)
+        train_round(model, optimizer, 1)
+
+        with pytest.raises(StaleWeightsError):
+            training_round.submit(COUNTS)
+
+
 @pytest.mark.parametrize("ending", ["return", "exit", "snapshot"])
 def test_evaluation_mode_sends_no_backward_step(tmp_path, ending):
     model, optimizer = create_trainer(600)
@@ -142,25 +258,18 @@ def run_trainer(model, output_directory, step_count, callbacks, is_resumed=False
 
 
 class TrainingModeCallback(transformers.TrainerCallback):
-    """The workaround in docs/known-issues.md."""
-
     def on_train_begin(self, *_, optimizer, **__):
         optimizer.train()
 
     on_train_end = on_train_begin
 
 
-EVALUATION_MODE = pytest.mark.xfail(
-    raises=AssertionError, strict=True, reason="the exit reads the weights in evaluation mode"
-)
-
-
-@pytest.mark.parametrize("has_workaround", [pytest.param(False, marks=EVALUATION_MODE), True])
-def test_trainer_jobs_that_end_with_an_evaluation_equal_one_run(tmp_path, has_workaround):
+@pytest.mark.parametrize("resumed_mode", ["eval", "train"])
+def test_trainer_jobs_that_end_with_an_evaluation_equal_one_run(tmp_path, resumed_mode):
     with EditFederation(tmp_path, ConstantGradientModel(), 1, PRIVATE_BLOCKS) as federation:
         for step_count in (100, 150):
             callbacks = [FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)]
-            if has_workaround:
+            if resumed_mode == "train":
                 callbacks.insert(0, TrainingModeCallback())
             model, is_resumed = ConstantGradientModel(), step_count > 100
             trainer = run_trainer(model, tmp_path / "output", step_count, callbacks, is_resumed)
@@ -171,7 +280,7 @@ def test_trainer_jobs_that_end_with_an_evaluation_equal_one_run(tmp_path, has_wo
     trainer = run_trainer(reference, tmp_path / "reference", 150, [])
     assert torch.allclose(model.weight, reference.weight, atol=1e-5)
     assert torch.allclose(model.local, reference.local, atol=1e-5)
-    trainer.optimizer.train()
+    set_mode(trainer.optimizer, resumed_mode)
     assert torch.allclose(steps["weight"], (reference.weight - start) / STEP_SIZE, atol=0.05)
 
 
@@ -201,10 +310,7 @@ def test_resumed_trainer_with_a_final_edit_steps_forward(tmp_path):
     assert committed_steps[1] - committed_steps[0] == pytest.approx(25, abs=0.3)
 
 
-FALSE_JUMP = pytest.mark.xfail(raises=StaleWeightsError, strict=True, reason="it counts as a jump")
-
-
-@pytest.mark.parametrize("extra_step_count", [0, pytest.param(3, marks=FALSE_JUMP)])
+@pytest.mark.parametrize("extra_step_count", [0, 3])
 def test_first_step_toward_a_resumed_checkpoint_is_not_stale(tmp_path, extra_step_count):
     model, optimizer = create_trainer(200)
     optimizer.train()
@@ -220,12 +326,9 @@ def test_first_step_toward_a_resumed_checkpoint_is_not_stale(tmp_path, extra_ste
         assert federation.commit_steps()["weight"].mean() == pytest.approx(0.55, abs=0.05)
 
 
-MISSED_PULL = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it counts as training")
-
-
-@pytest.mark.parametrize("is_loaded_after_joining", [False, pytest.param(True, marks=MISSED_PULL)])
-def test_stale_optimizer_state_does_not_undo_a_version(tmp_path, is_loaded_after_joining):
-    model, optimizer = create_trainer(3)
+@pytest.mark.parametrize("is_wrapped", [False, True])
+def test_stale_optimizer_state_does_not_undo_a_version(tmp_path, is_wrapped):
+    model, optimizer = create_trainer(3, is_wrapped=is_wrapped)
     optimizer.train()
     checkpoint = copy.deepcopy(optimizer.state_dict())
     with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
@@ -235,21 +338,26 @@ def test_stale_optimizer_state_does_not_undo_a_version(tmp_path, is_loaded_after
             take_steps(peer_model.weight, 100)
             training_round.submit(COUNTS)
         federation.commit_steps()
-        if not is_loaded_after_joining:
-            optimizer.load_state_dict(checkpoint)
-        with (
-            contextlib.suppress(StaleWeightsError),
-            join_continuously(model, federation.site_directory, COUNTS, timeout=TIMEOUT) as site,
-        ):
-            if is_loaded_after_joining:
-                optimizer.load_state_dict(checkpoint)
+        directory = federation.site_directory
+        for is_new in (False, True):
+            with join_continuously(model, directory, COUNTS, timeout=TIMEOUT):
+                if is_new:
+                    create_optimizer = OPTIMIZERS["wrapper" if is_wrapped else "in_place"]
+                    (optimizer := create_optimizer(model.parameters())).train()
+                optimizer.load_state_dict(copy.deepcopy(checkpoint))
+                with pytest.raises(ConfigurationError, match="load_state_dict before joining"):
+                    take_steps(model.weight, 1, optimizer)
+            assert torch.allclose(model.weight, peer_model.weight, atol=1e-4)
+
+        model.load_state_dict(create_trainer(3, is_wrapped=is_wrapped)[0].state_dict())
+        optimizer.load_state_dict(checkpoint)
+        with join_continuously(model, directory, COUNTS, timeout=TIMEOUT) as site:
+            optimizer.load_state_dict(optimizer.state_dict())  # as Accelerate's `prepare` does
             for _ in range(5):
                 take_steps(model.weight, 1, optimizer)
                 site.finish_step()
 
-        mean_steps = federation.commit_steps()["weight"].mean()
-
-    assert mean_steps > (99 if is_loaded_after_joining else 101)  # only the late load may raise
+        assert federation.commit_steps()["weight"].mean() > 101
 
 
 def test_optimizer_state_may_hold_a_counter(tmp_path):

@@ -388,8 +388,9 @@ def create_large_block(width=16):
     return site, lambda: site.train(optimizer, 1, compute_loss)
 
 
-def train_under_constraint(project_weight, step_count, server_learning_rate, width=16):
+def train_under_constraint(project_weight, step_count, server_learning_rate, width=16, patterns=()):
     site, run_step = create_large_block(width)
+    site.check.exclude_tensors(site.binding, patterns)
     weight, version = site.model[23].weight, site.copy_state()
     # A multiple of the module's values would make a scaling equal to a checkpoint of them.
     version["23.weight"] = version["23.weight"].flip(0) * (0.5 if server_learning_rate < 1 else 2.5)
@@ -493,13 +494,20 @@ def test_checkpoint_of_the_round_is_not_stale_in_rows_that_only_decay():
     site.verify()
 
 
-@pytest.mark.xfail(raises=StaleWeightsError, strict=True, reason="the constraint is not recognized")
 @pytest.mark.parametrize(("row_count", "restores_checkpoint"), [(16, True), (1, False)])
-def test_normalization_beside_a_checkpoint_or_unused_rows_is_not_stale(
+def test_normalization_beside_a_checkpoint_or_unused_rows_must_be_unchecked(
     row_count, restores_checkpoint
 ):
+    train_with_normalization(row_count, restores_checkpoint, ["*.weight"])
+
+    with pytest.raises(StaleWeightsError, match="unchecked_tensors"):
+        train_with_normalization(row_count, restores_checkpoint, [])
+
+
+def train_with_normalization(row_count, restores_checkpoint, patterns):
     torch.manual_seed(0)
     site = Site(False, nn.Sequential(nn.Linear(16, 16)))
+    site.check.exclude_tensors(site.binding, patterns)
     optimizer = torch.optim.AdamW(site.model.parameters())
     weight, version = site.model[0].weight, site.copy_state()
     for _ in range(3):
@@ -515,26 +523,34 @@ def test_normalization_beside_a_checkpoint_or_unused_rows_is_not_stale(
         version = {name: (x + version[name]) / 2 for name, x in site.copy_state().items()}
 
 
-SINGLE_PROJECTION = pytest.mark.xfail(
-    raises=StaleWeightsError, strict=True, reason="a checkpoint can have the same values"
-)
-
-
-@pytest.mark.parametrize("step_count", [5, pytest.param(1, marks=SINGLE_PROJECTION)])
-def test_orthogonalization_before_each_step_is_not_stale(step_count):
+@pytest.mark.parametrize("step_count", [5, 1])
+def test_orthogonalization_before_each_step_must_be_unchecked(step_count):
     def orthogonalize_weight(weight):
         left, _, right = torch.linalg.svd(weight)
         return left @ right
 
-    train_under_constraint(orthogonalize_weight, step_count, 0.7)
+    train_under_constraint(orthogonalize_weight, step_count, 0.7, patterns=["23.weight"])
+
+    with pytest.raises(StaleWeightsError, match=r"23\.weight.*unchecked_tensors"):
+        train_under_constraint(orthogonalize_weight, step_count, 0.7)
 
 
-FIRST_EDIT = pytest.mark.xfail(strict=True, reason="a projection can have the same values")
+def test_checkpoint_beside_an_unchecked_tensor_is_stale():
+    site, run_step = create_large_block()
+    site.check.exclude_tensors(site.binding, "23.weight")
+    checkpoint = site.load_version(0.02)
+    run_step()
+    site.load_version(0.02)
+    site.model.load_state_dict(checkpoint)
+    run_step()
+
+    with pytest.raises(StaleWeightsError):
+        site.verify()
 
 
 @pytest.mark.parametrize(
     ("restore_steps", "noise"),
-    [(range(6), 0), ([2], 0), ([0], 0), ([2], 1e-4), pytest.param([0], 1e-4, marks=FIRST_EDIT)],
+    [(range(6), 0), ([2], 0), ([0], 0), ([2], 1e-4), ([0], 1e-4)],
 )
 def test_checkpoint_of_a_tensor_with_repeated_edits_raises(restore_steps, noise):
     site, run_step = create_large_block()

@@ -24,6 +24,7 @@ from blockfed.torch.limits import IterateCopies
 from blockfed.torch.merger import Merger
 from blockfed.torch.private_saver import PrivateSaver
 from blockfed.torch.ranks import RankGroup
+from blockfed.torch.schedule_free import OptimizerModes
 from blockfed.torch.session import SAVE_ERRORS, SiteSession
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
@@ -125,6 +126,7 @@ class ContinuousSite:
         self._boundary = Boundary(
             model, site_directory.absolute() if self._ranks.is_owner else None
         )
+        self._modes = OptimizerModes(model, self._boundary)
         self._resources = contextlib.ExitStack()
         self._metrics: dict[str, SupportsFloat] = {}
         self._step_started_at = 0.0
@@ -165,7 +167,8 @@ class ContinuousSite:
         termination.finish_step(step_seconds)
         action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
         if action is not None:
-            self._run_action(action, step_seconds)
+            with self._modes.enter_load_modes(self._ranks):
+                self._run_action(action, step_seconds)
             self._record_boundary()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
@@ -270,6 +273,7 @@ class ContinuousSite:
             self._resources.callback(session.save_after_interruption)
 
         self._resources.callback(self._ranks.close)
+        self._resources.callback(self._modes.close)
         self._resources.callback(self._boundary.discard_state)
         self._resources.callback(setattr, self, "_is_ready", False)
         self._resources.callback(setattr, self, "_holds_whole_version", False)
@@ -283,6 +287,7 @@ class ContinuousSite:
         self._private_saver = PrivateSaver(session, self._ranks)
         self._resources.callback(delattr, self, "_private_saver")
         blocks = self._ranks.run_on_owner(lambda: parameter_blocks)
+        self._modes.shared_paths = blocks.keys()
         self._ranks.observe_inputs(blocks, lambda: self._merger._session.selector)
         self._resources.enter_context(mask_steps(self._model, blocks, lambda: self.limited_blocks))
         self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
@@ -301,29 +306,30 @@ class ContinuousSite:
         self._boundary.record_state()
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
-        self._gather_counted_state()
-        if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
-            self._merge_version()
-        self._ranks.run_on_owner(self._submit_progress)
-        self._is_running = False
-        self._ranks.wait_on_owner(self._save_and_close)
+        with self._modes.enter_load_modes(self._ranks):
+            self._gather_counted_state()
+            if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
+                self._merge_version()
+            self._ranks.run_on_owner(self._submit_progress)
+            self._is_running = False
+            self._ranks.wait_on_owner(self._save_and_close)
 
     @termination.defer_exit()
     @use_training_mode
     def _end_early(self, error: BaseException) -> None:
         """The other ranks may be anywhere, so the owner submits and saves without a merge."""
         was_running, self._is_running = self._is_running, False
-        with self._resources:
+        with self._resources, contextlib.ExitStack() as load_modes:
             try:
                 if was_running:
-                    self._end_at_boundary(error)
+                    self._end_at_boundary(error, load_modes)
                 elif self._holds_whole_version and self._ranks.is_owner:  # on entry
                     is_restored = self._boundary.restore_values(is_private_only=True)
                     self._merger._session.save_after_interruption(is_restored)
             except SAVE_ERRORS as exit_error:  # must not replace `error`
                 logger.error("the training since the last update may be lost: %s", exit_error)
 
-    def _end_at_boundary(self, error: BaseException) -> None:
+    def _end_at_boundary(self, error: BaseException, load_modes: contextlib.ExitStack) -> None:
         # In `on_version`, the progress of the shared blocks is not in the module.
         is_whole = self._boundary.restore_values(is_private_only=self._holds_whole_version)
         is_private = is_whole or self._boundary.restore_values(is_private_only=True)
@@ -333,6 +339,11 @@ class ContinuousSite:
             drop_reason = f"the job ended with {error!r}"
             if self._ranks.is_owner and self._ranks.host_copy:  # before the wait for other ranks
                 self._merger.save_snapshot()
+        elif is_whole:
+            try:
+                load_modes.enter_context(self._modes.enter_load_modes())
+            except ConfigurationError as mode_error:
+                is_whole, drop_reason = False, str(mode_error)
         has_failed = not (termination.is_requested or isinstance(error, SystemExit))
         match = self._ranks.gather_after_interruption(
             BoundaryMatch(is_whole, is_private), has_failed
@@ -434,6 +445,7 @@ class ContinuousSite:
                     self._on_version(self)
             self._holds_whole_version = False
         self._load_base(with_progress=True)
+        self._modes.record_load()
 
     def _load_base(self, with_progress: bool) -> None:
         self._ranks.run_on_owner(lambda: self._merger.load_base(with_progress))

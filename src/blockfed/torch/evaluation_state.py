@@ -8,8 +8,7 @@ from typing import Any, TypeVar, cast
 import torch
 from torch import Tensor, nn
 
-from blockfed.torch.dp_guard import allow_changes
-from blockfed.torch.optimizers import find_mode_switches
+from blockfed.torch.schedule_free import enter_evaluation_modes
 from blockfed.torch.statistics import get_requested_mode
 
 Item = TypeVar("Item")
@@ -73,11 +72,9 @@ def preserve_training_state(model: nn.Module) -> Iterator[None]:
     """
     modes = [(module, get_requested_mode(module)) for module in model.modules()]
     buffers = [(module, *item) for module, _ in modes for item in module._buffers.items()]
-    optimizer_modes = [(x, _get_optimizer_mode(x)) for x in find_mode_switches(model)]
-    for optimizer, _ in optimizer_modes:
-        _set_optimizer_mode(model, optimizer, False)
     try:
-        yield
+        with enter_evaluation_modes(model):
+            yield
     finally:
         for module, _ in modes:
             if hasattr(module, "_get_fsdp_state"):  # a forward pass leaves FSDP2's root unsharded
@@ -85,8 +82,6 @@ def preserve_training_state(model: nn.Module) -> Iterator[None]:
         for module, name, buffer in buffers:
             _restore_buffer(module, name, buffer)
         _restore_modes(modes)
-        for optimizer, is_training in optimizer_modes:
-            _set_optimizer_mode(model, optimizer, is_training)
 
 
 def _restore_modes(modes: Iterable[tuple[nn.Module, bool]]) -> None:
@@ -109,13 +104,3 @@ def _restore_buffer(module: nn.Module, name: str, original: Tensor | None) -> No
         if not any(torch.equal(current, values) for values in casts):
             original.copy_(current)
         module._buffers[name] = original
-
-
-def _get_optimizer_mode(optimizer: Any) -> bool:
-    return bool(vars(optimizer).get("train_mode", optimizer.param_groups[0].get("train_mode")))
-
-
-def _set_optimizer_mode(model: nn.Module, optimizer: Any, is_training: bool) -> None:
-    if _get_optimizer_mode(optimizer) != is_training:
-        with allow_changes(model):
-            optimizer.train() if is_training else optimizer.eval()

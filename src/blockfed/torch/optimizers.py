@@ -18,6 +18,7 @@ from blockfed.torch.steps import list_parameters, observe_step_starts, observer_
 # while the weights are still zero.
 SLOW_WEIGHT_KEYS = {"lookahead_slow_buff", "slow_buffer", "slow_params", "cached_params"}
 ITERATE_KEYS = {"z", "x0", "p0", "ref", "trac"}  # schedule-free, MADGRAD, Prodigy, Mechanic, TRAC
+MODE_KEYS = {"x", "y"}  # the weights of both modes, in schedule-free reference implementations
 MAX_STATE_DEPTH = 3  # as in optimizer.state["_mechanic"][parameter]["ref"]
 MAX_COPY_DISTANCE = 0.5  # from the weights, in their standard deviations
 COMPARED_ELEMENT_COUNT = 1024
@@ -34,12 +35,6 @@ class WeightCopy(NamedTuple):
         """Return the elements of a parameter-shaped `tensor` that correspond to `values`."""
         elements = tensor.reshape(-1)[self.offset :: self.stride][: self.values.numel()]
         return elements.reshape(self.values.shape).to(self.values.device)
-
-
-class IterateMode(NamedTuple):
-    momentum: float
-    is_training: bool
-    is_wrapped: bool  # by a ScheduleFreeWrapper
 
 
 def discover_optimizers() -> None:
@@ -64,49 +59,6 @@ def find_iterate(parameter: Tensor) -> Tensor | None:
     return next(
         (state[parameter]["z"] for state in states if "z" in state.get(parameter, ())), None
     )
-
-
-def find_iterate_modes() -> dict[int, IterateMode]:
-    """Return, by its ID, the mode of each parameter for which an optimizer has an iterate."""
-    modes: dict[int, IterateMode] = {}
-    for optimizer in _registry.list_optimizers():
-        states = getattr(optimizer, "state", {})
-        # The reference implementations store `x` too, and switch by a copy.
-        ids = {
-            id(key)
-            for key, x in list(states.items())
-            if isinstance(x, dict) and "z" in x and "x" not in x
-        }
-        has_wrapper = ids and "train_mode" not in optimizer.param_groups[0]
-        wrappers = _find_wrappers(optimizer) if has_wrapper else []
-        for group in optimizer.param_groups if ids else ():
-            options = vars(wrappers[0]) if wrappers else group
-            momentum = options["betas"][0] if "betas" in options else options.get("momentum")
-            if momentum and "train_mode" in options:
-                mode = IterateMode(float(momentum), options["train_mode"], bool(wrappers))
-                modes = dict.fromkeys(ids.intersection(map(id, group["params"])), mode) | modes
-    return modes
-
-
-def find_mode_switches(model: nn.Module) -> list[Any]:
-    """Return the schedule-free optimizers of `model`, whose `train` and `eval` move its weights."""
-    switches: list[Any] = []
-    for optimizer in _registry.list_optimizers():
-        state = getattr(optimizer, "state", {})
-        if not any("z" in state.get(parameter, ()) for parameter in model.parameters()):
-            continue
-        if "train_mode" in optimizer.param_groups[0]:
-            switches.append(optimizer)
-        else:
-            switches += _find_wrappers(optimizer)
-    return switches
-
-
-def _find_wrappers(optimizer: Optimizer) -> list[Any]:
-    """A ScheduleFreeWrapper is no Optimizer. This traverses the heap."""
-    owners = gc.get_referrers(optimizer)
-    owners += gc.get_referrers(*(x for x in owners if isinstance(x, dict)))
-    return [x for x in owners if "train_mode" in getattr(x, "__dict__", ())]
 
 
 def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterator[WeightCopy]:
@@ -311,8 +263,9 @@ def _find_state_copies(
     state = getattr(optimizer, "state", {})
     for path, owner, value in _walk_state(state, owner_ids, MAX_STATE_DEPTH):
         entries[path].append((owner, get_local_values(value)))
+    mode_keys = MODE_KEYS if ("z",) in entries and "train_mode" in optimizer.defaults else set()
     for (*_, key), pairs in entries.items():
-        if key in SLOW_WEIGHT_KEYS | ITERATE_KEYS or (
+        if key in SLOW_WEIGHT_KEYS | ITERATE_KEYS | mode_keys or (
             not is_builtin_optimizer(optimizer) and _are_near_weights(pairs)
         ):
             for owner, values in pairs:
@@ -369,3 +322,4 @@ class _OptimizerRegistry:
 
 
 _registry = _OptimizerRegistry()
+list_optimizers = _registry.list_optimizers

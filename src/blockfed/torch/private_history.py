@@ -5,9 +5,10 @@ A module with a fingerprint in that file therefore holds training that was never
 that follow a loop are recorded in memory. See journal/bug-displaced-private-blocks.md.
 """
 
+import contextlib
 import os
 import weakref
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 import torch
@@ -18,7 +19,12 @@ from torch.optim import Optimizer
 from blockfed.torch.arrays import compute_checksum, get_local_values
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.host_copy import get_trained_tensor
-from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
+from blockfed.torch.steps import (
+    list_parameters,
+    observe_mode_switches,
+    observe_step_starts,
+    observe_steps,
+)
 from blockfed.torch.storage import PRIVATE_FILE_NAME
 
 HISTORY_FILE_NAME = "private.steps"
@@ -102,6 +108,7 @@ class _LaterSteps:
         self._is_continued = False  # the current step has started from the last one's result
         observe_step_starts(self)
         observe_steps(self)
+        observe_mode_switches(self)
 
     def has_step(self, parameters: Iterable[Tensor]) -> bool:
         """Return False if another process has saved since the loop."""
@@ -113,20 +120,31 @@ class _LaterSteps:
         return [value for reference in self._references if (value := reference()) is not None]
 
     def record_step_start(self, optimizer: Optimizer) -> None:
-        if fingerprint := self._read_fingerprint(optimizer):
+        if fingerprint := self._read_fingerprint(list_parameters(optimizer)):
             self._is_continued = fingerprint == self._last_fingerprint
 
     def record_step(self, optimizer: Optimizer) -> None:
-        if self._is_continued and (fingerprint := self._read_fingerprint(optimizer)):
+        if self._is_continued:
+            self._record_fingerprint(list_parameters(optimizer))
+
+    @contextlib.contextmanager
+    def record_mode_switch(self, parameters: list[Tensor]) -> Iterator[None]:
+        is_continued = self._read_fingerprint(parameters) == self._last_fingerprint
+        yield
+        if is_continued:
+            self._record_fingerprint(parameters)
+
+    def _record_fingerprint(self, changed: list[Tensor]) -> None:
+        if fingerprint := self._read_fingerprint(changed):
             self._last_fingerprint = fingerprint
             self._fingerprints += fingerprint + b"\n"
 
-    def _read_fingerprint(self, optimizer: Optimizer) -> bytes | None:
-        """Return None unless `optimizer` trains a private parameter."""
+    def _read_fingerprint(self, changed: list[Tensor]) -> bytes | None:
+        """Return None unless `changed` has a private parameter."""
         parameters = self.get_parameters()
         if not parameters or is_capturing_graph():
             return None
-        if set(map(id, parameters)).isdisjoint(map(id, list_parameters(optimizer))):
+        if set(map(id, parameters)).isdisjoint(map(id, changed)):
             return None
         return _compute_fingerprint(_list_local_values(parameters))
 

@@ -25,13 +25,18 @@ from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.load_history import LoadHistory
 from blockfed.torch.optimizers import (
     WeightCopy,
-    find_iterate,
     is_builtin_optimizer,
     match_master_weights,
 )
 from blockfed.torch.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
+from blockfed.torch.schedule_free import is_schedule_free, wrap_optimizers
 from blockfed.torch.snapshot import select_tensors
-from blockfed.torch.steps import list_parameters, observe_step_starts, observe_steps
+from blockfed.torch.steps import (
+    list_parameters,
+    observe_mode_switches,
+    observe_step_starts,
+    observe_steps,
+)
 from blockfed.torch.tensor_jumps import RunSampler, TensorJumpCheck
 from blockfed.torch.trajectory import Interval, Trajectory
 from blockfed.torch.weight_copies import has_load_hook
@@ -55,7 +60,8 @@ class StaleWeightsError(BlockfedError):
             f"the module did not keep version {version_number}, so its update would undo other "
             f"sites' training and is not sent: {details}. Restore a checkpoint before joining the "
             "federation. If the trainer has its own copy of the weights (master weights, slow "
-            "weights or an average), update it in a hook of blockfed.torch.register_load_hook"
+            "weights or an average), update it in a hook of blockfed.torch.register_load_hook. If "
+            "the program constrains or resets a tensor on purpose, list it in unchecked_tensors"
         )
 
 
@@ -74,6 +80,7 @@ class RevertCheck:
         self._has_optimizer_step = False  # since the last `finish_step`
         observe_steps(self)
         observe_step_starts(self)
+        observe_mode_switches(self)
 
     def close(self) -> None:
         """Stop sampling. Freeing a sampler removes its gradient hook."""
@@ -122,6 +129,7 @@ class RevertCheck:
         self._samplers, self._version_number = samplers, version.number
         masters = {} if has_load_hook(binding.model) else match_master_weights(binding.model)
         self._masters, self._stepped_master_ids = masters, set()
+        wrap_optimizers()
 
     @contextlib.contextmanager
     def record_restore(self, binding: ModelBinding, blocks: set[str]) -> Iterator[None]:
@@ -153,19 +161,30 @@ class RevertCheck:
             else:
                 self._tensor_check.take_sample(follows_step=is_finished)
         has_hooks = optimizer._optimizer_step_pre_hooks or optimizer._optimizer_step_post_hooks
-        is_gradient_step = is_builtin_optimizer(optimizer) and not has_hooks
-        # In the step of a ScheduleFreeWrapper's base optimizer, the parameters hold the iterate.
-        states = optimizer.state.values() if is_builtin_optimizer(optimizer) else ()
-        first_state = next(iter(states), None)
-        is_wrapped = isinstance(first_state, dict) and "z" in first_state
+        # `OptimizerModes` refuses a schedule-free optimizer's stale state.
+        is_known = is_builtin_optimizer(optimizer) or is_schedule_free(optimizer)
+        is_gradient_step = is_known and not has_hooks
         for sampler in self._samplers.values():
-            if is_wrapped:
-                sampler.follows_gradient_step = False
-            elif not parameter_ids.isdisjoint(map(id, sampler.tensors.values())):
+            if not parameter_ids.isdisjoint(map(id, sampler.tensors.values())):
                 sampler.record_step(is_gradient_step and is_finished)
                 sampler.follows_gradient_step = is_gradient_step and is_finished
                 sampler.is_in_gradient_step = isinstance(optimizer, LBFGS) and not is_finished
             sampler.may_have_trained = True  # perhaps in a copy of the module
+
+    @contextlib.contextmanager
+    def record_mode_switch(self, parameters: list[Tensor]) -> Iterator[None]:
+        ids = set(map(id, parameters))
+        check = None if ids.isdisjoint(self._parameter_ids) else self._tensor_check
+        with contextlib.ExitStack() as stack:
+            for sampler in self._samplers.values():
+                if not ids.isdisjoint(map(id, sampler.tensors.values())):
+                    stack.enter_context(sampler.record_mode_switch())
+            if check:
+                check.take_sample(follows_step=False)
+            yield
+        if check:
+            check.expect_write()
+            check.take_sample(follows_step=False)
 
     def record_progress(self, blocks: set[str]) -> None:
         """The site's own uncounted training has returned to `blocks`, which undoes no version."""
@@ -308,10 +327,6 @@ class _BlockSampler:
         self._hook.close()
         reference, tensor = weakref.WeakMethod(self._record_gradient), self._get_first_tensor()
 
-        # Like a step, a schedule-free optimizer's `train()` moves the weights toward its iterate.
-        if (iterate := find_iterate(tensor)) is not None:
-            self._gradient = self._sample_first_tensor(tensor) - self._sample_first_tensor(iterate)
-
         @unserializable_hook  # type: ignore[untyped-decorator]
         def record_gradient(gradient: Tensor | None) -> None:
             if not torch.compiler.is_compiling() and (method := reference()):
@@ -329,6 +344,13 @@ class _BlockSampler:
             interval = Interval.SINGLE_STEP if self.may_have_trained else Interval.BEFORE_TRAINING
             self._take_sample(Interval.GRADIENT_STEP if is_gradient_step else interval)
         self.may_have_trained = True
+
+    @contextlib.contextmanager
+    def record_mode_switch(self) -> Iterator[None]:
+        interval = Interval.SINGLE_STEP if self._are_steps_visible else Interval.UNKNOWN
+        self._take_sample(interval if self.may_have_trained else Interval.BEFORE_TRAINING)
+        yield
+        self._take_sample(Interval.MODE_SWITCH)
 
     def find_trained_copy(self, parameters: list[Tensor]) -> None:
         """`parameters` start their first step since the load. A fresh copy equals the module."""

@@ -27,8 +27,6 @@ from blockfed.torch.trajectory import (
 RUN_LENGTH = 32  # a smaller tensor could approach an earlier state by chance
 SEGMENT_LENGTH = RUN_LENGTH // 2
 MAX_DISTANCE_RATIO = 0.5  # to a state after a jump, over the least distance since the load
-MIN_CONSTRAINT_EDIT_COUNT = 3  # of one tensor between steps, each to new values
-SCALING_TOLERANCE = 2**-21  # the rounding of a quotient of float32 values
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
 
 
@@ -107,7 +105,6 @@ class _Jump(NamedTuple):
     state: Tensor  # the run that it approached
     is_exact: bool
     is_unchanged: Tensor  # by tensor, in the same interval
-    may_be_projection: bool  # the first edit since the load, and not equal to `state`
 
 
 class TensorJumpCheck:
@@ -128,7 +125,6 @@ class TensorJumpCheck:
         self._minimum, self._maximum, self._current = loaded.clone(), loaded.clone(), loaded
         self._step_start = self._step_end = loaded  # of the last step
         self._is_stepped = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
-        self._edit_counts, self._last_edits = torch.zeros(len(loaded), dtype=torch.int64), loaded
         # By tensor, between steps: edited while another was zeroed, and edited at another time.
         self._is_merge_edit, self._is_other_edit = torch.zeros(2, len(loaded), dtype=torch.bool)
         self._is_write_expected, self._are_steps_observed = False, True
@@ -181,9 +177,6 @@ class TensorJumpCheck:
         for index, jump in self._jumps.items():
             if is_constrained[index] or is_stale[index]:
                 continue
-            # A version may violate a constraint that the site's earlier states satisfy.
-            if jump.may_be_projection and self._edit_counts[index] >= MIN_CONSTRAINT_EDIT_COUNT:
-                continue
             # Steps that are not observed would also have changed every other trained tensor.
             is_isolated = self._is_stepped[index] and (self._is_stepped & jump.is_unchanged).any()
             is_frozen = not self.sampler.tensors[index].requires_grad
@@ -206,7 +199,6 @@ class TensorJumpCheck:
                 self._step_start, self._step_end = previous, self._current
             elif not is_expected:
                 self._find_jumps(previous, self._current)
-                self._count_edits(previous, self._current)
                 self._record_merge(previous, self._current)
                 self._constraints.record_edit(
                     previous, self._current, self._is_outside_range(self._current)
@@ -224,19 +216,6 @@ class TensorJumpCheck:
             self._is_merge_edit |= is_edited & ~is_zero
         else:
             self._is_other_edit |= is_edited
-
-    def _count_edits(self, previous: Tensor, sample: Tensor) -> None:
-        """A checkpoint that is restored repeatedly counts once.
-
-        A later scaling, such as a decay, does not count: it repeats no edit that passed for a jump.
-        """
-        is_edited = (sample != previous).any(1) & (sample != self._last_edits).any(1)
-        factors = sample / previous
-        is_scaled = 2 * (factors.diff().abs() <= SCALING_TOLERANCE).sum(1) > RUN_LENGTH
-        is_scaled &= 2 * ((factors - 1).abs() > 4 * SCALING_TOLERANCE).sum(1) > RUN_LENGTH
-        is_edited &= ~is_scaled | (self._edit_counts == 0)
-        self._edit_counts += is_edited
-        self._last_edits = sample.where(is_edited[:, None], self._last_edits)
 
     def _find_jumps(self, previous: Tensor, sample: Tensor) -> None:
         """A checkpoint or an average of the steps since the load stays within their range."""
@@ -259,8 +238,7 @@ class TensorJumpCheck:
             index, state = int(indexes[row]), states[row, state_indexes[row]].clone()
             offsets = 1, self.sampler.column_offsets[index]  # for a scaling of rows, or of columns
             if not any(_is_scaling(previous[index], sample[index], state, x) for x in offsets):
-                may_be_projection = bool(least_ratios[row] > 0 and self._edit_counts[index] == 0)
-                self._jumps[index] = _Jump(state, is_exact, is_unchanged, may_be_projection)
+                self._jumps[index] = _Jump(state, is_exact, is_unchanged)
 
 
 def _is_scaling(previous: Tensor, sample: Tensor, state: Tensor, offset: int) -> bool:

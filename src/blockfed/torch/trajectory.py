@@ -42,6 +42,7 @@ class Interval(Enum):
     BEFORE_TRAINING = auto()  # from a load to the first gradient
     SINGLE_STEP = auto()  # at most one training step, by any code
     ASSIGNMENT = auto()  # one write, perhaps of a copy that trained for many steps
+    MODE_SWITCH = auto()  # a schedule-free optimizer's `train` or `eval`
     UNKNOWN = auto()  # any number of steps
 
 
@@ -106,6 +107,11 @@ class Trajectory:
     def record_sample(self, sample: Tensor, interval: Interval, gradient: Tensor | None) -> None:
         """`gradient` is the last one of the first elements of `sample`, on any device."""
         previous, self._current = self._current, sample
+        if interval is Interval.MODE_SWITCH:
+            for bounds in (self._range, self._last_step[1] if self._last_step else self._range):
+                bounds[0].clamp_max_(sample)
+                bounds[1].clamp_min_(sample)
+            return
         if (
             torch.equal(sample, previous)
             or not 0 < (norm := float(torch.dist(sample, previous))) < math.inf
