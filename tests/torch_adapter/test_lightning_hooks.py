@@ -12,6 +12,7 @@ from safetensors.torch import load_file
 from torch.nn.utils import prune
 
 from blockfed import BlockfedError, Client
+from blockfed.errors import ConfigurationError
 from blockfed.torch import ModelMismatchError
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT
 from tests.torch_adapter.test_lightning import StepModule, lightning
@@ -327,42 +328,50 @@ class LoaderReadingModule(ImageListModule):
             list(self.trainer.train_dataloader)
 
 
-def test_unobserved_batch_sampler_without_a_size_gets_a_warning(federation, caplog):
-    loader = create_packed_loader(GeneratorLoader)
+AMBIGUOUS_LOADERS = {  # each has 7 examples of 3 tokens
+    "own_iterator": lambda: create_packed_loader(GeneratorLoader),
+    "out_of_order": lambda: create_packed_loader(num_workers=1, in_order=False),
+    "several": lambda: {"tokens": create_packed_loader()},
+    "batch_as_item": lambda: torch.utils.data.DataLoader(
+        [torch.zeros(7, 3)], collate_fn=operator.itemgetter(0)
+    ),
+}
 
-    build_trainer(federation.enroll_site()).fit(ImageListModule(), loader)
 
-    assert caplog.text.count("pass count_examples") == 1
+@pytest.mark.parametrize("kind", AMBIGUOUS_LOADERS)
+def test_unknown_batch_size_needs_count_examples(federation, kind):
+    def count_examples(batch):
+        return {"rare": (batch["tokens"] if kind == "several" else batch).numel() // 3}
 
+    directory, module, counts = federation.enroll_site(), ImageListModule(), {"rare": 30}
+    trainer = build_trainer(directory, counts)
+    with pytest.raises(ConfigurationError, match="pass count_examples"):
+        trainer.fit(module, AMBIGUOUS_LOADERS[kind]())
+    assert trainer.global_step == 0
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its iterator shows no sampled index")
-def test_tokens_of_an_unobserved_loader_are_not_examples(federation):
-    trainer = build_trainer(federation.enroll_site(), {"rare": 7})
-    trainer.limit_train_batches = 1
-    trainer.fit(ImageListModule(), create_packed_loader(GeneratorLoader))
+    trainer = build_trainer(directory, counts, count_examples=count_examples)
+    trainer.fit(module, AMBIGUOUS_LOADERS[kind]())
     (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
 
-    assert update.trained_counts == {"rare": 2}
+    assert update.trained_counts == {"rare": 7}
+
+
+def test_unwrapped_item_counts_as_one_example(federation):
+    loader = torch.utils.data.DataLoader(torch.zeros(3, 5), collate_fn=operator.itemgetter(0))
+    build_trainer(federation.enroll_site(), {"rare": 6}).fit(ImageListModule(), loader)
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": 3}
 
 
 @pytest.mark.parametrize("options", [{}, {"num_workers": 1, "persistent_workers": True}])
-def test_tokens_of_a_packed_batch_are_not_examples(federation, caplog, options):
+def test_tokens_of_a_packed_batch_are_not_examples(federation, options):
     trainer = build_trainer(federation.enroll_site(), {"rare": 7})
     trainer.fit_loop.max_epochs, trainer.limit_train_batches = 2, 2
     trainer.fit(LoaderReadingModule(), create_packed_loader(**options))
     (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
 
     assert update.trained_counts == {"rare": 6}
-    assert "pass count_examples" not in caplog.text
-
-
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="its rows may be one item's tokens")
-def test_item_that_is_a_whole_batch_counts_its_rows(federation):
-    loader = torch.utils.data.DataLoader([torch.zeros(4, 3)], collate_fn=operator.itemgetter(0))
-    build_trainer(federation.enroll_site(), {"rare": 4}).fit(ImageListModule(), loader)
-    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
-
-    assert update.trained_counts == {"rare": 4}
 
 
 class DelayedExamples:
@@ -379,16 +388,6 @@ class DelayedExamples:
 class NotifyingModule(ImageListModule):
     def on_train_batch_end(self, *_):
         self.trainer.train_dataloader.dataset.has_trained.set()
-
-
-def test_batches_out_of_order_count_their_own_examples(federation):
-    loader = torch.utils.data.DataLoader(
-        DelayedExamples(), batch_sampler=[[0], [1, 2, 3, 4]], num_workers=2, in_order=False
-    )
-    build_trainer(federation.enroll_site(), {"rare": 5}).fit(NotifyingModule(), loader)
-    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
-
-    assert update.trained_counts == {"rare": 5}
 
 
 class SizedDelayedExamples(DelayedExamples):

@@ -12,7 +12,7 @@ from lightning.pytorch.utilities.data import extract_batch_size
 from lightning.pytorch.utilities.exceptions import MisconfigurationException
 from torch import Tensor
 
-from blockfed.errors import BlockfedError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch.callback import ContinuousCallback
 from blockfed.torch.examples import convert_step_examples, find_sampler, get_length
 from blockfed.torch.sampled_batches import observe_sampled_batches, pop_sampled_size
@@ -20,6 +20,10 @@ from blockfed.torch.statistics import list_frozen_buffers
 from blockfed.torch.steps import StepCounter
 from blockfed.torch.weight_copies import link_average, reset_untrained_averages
 
+UNKNOWN_SIZE_MESSAGE = (
+    "a loader's batch sampler has no batch_size, and a batch's first dimension may count tokens or "
+    "patches, so its example count is unknown; pass count_examples to FederationCallback"
+)
 NESTED_RUN_MESSAGE = (
     "a Lightning Trainer cannot run validate, test or predict on a module during its fit; in "
     "on_version, call the module in your own loop, or pass copy.deepcopy(module) to another Trainer"
@@ -36,7 +40,6 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     """
 
     _step_count = 0
-    _has_warned = False
     _missing_row_count = 0  # in this epoch's batches, relative to the sampler's `batch_size`
 
     def __init__(
@@ -107,6 +110,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if batch_index == 0:
             self._missing_row_count = 0
         sampled_count = self._count_sampled_rows(trainer, batch_index)
+        self._validate_single_item(trainer, batch)
         row_count = _get_batch_size(sampled_count, batch)
         if not getattr(trainer.train_dataloader, "in_order", True):
             self._missing_row_count += max(0, sampled_count - row_count)
@@ -116,6 +120,10 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         """Return 0 if the number is unknown."""
         loader = trainer.train_dataloader
         if (sampler := getattr(loader, "batch_sampler", None)) is None:
+            for part in getattr(trainer.fit_loop._combined_loader, "flattened", ()):
+                sampler = getattr(part, "batch_sampler", None)
+                if sampler is not None and not getattr(sampler, "batch_size", None):
+                    raise ConfigurationError(UNKNOWN_SIZE_MESSAGE)
             return 0
         if size := getattr(sampler, "batch_size", None):
             drawn_count = (
@@ -123,14 +131,26 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
             )
             remaining_count = get_length(find_sampler(loader)) - drawn_count
             return int(min(size, remaining_count) if remaining_count > 0 else size)
-        size = pop_sampled_size(_find_iterator(trainer))
-        if not (size or self._has_warned):
-            self._has_warned = True
-            logger.warning(
-                "the batch sampler has no batch_size, so the first dimension of each batch counts "
-                "as its examples; if that counts tokens or patches, pass count_examples"
-            )
+        if not (size := pop_sampled_size(_find_iterator(trainer))):
+            raise ConfigurationError(UNKNOWN_SIZE_MESSAGE)
         return size
+
+    def _validate_single_item(self, trainer: Trainer, batch: Any) -> None:
+        """With `batch_size=1`, the rows of a batch may be an example's tokens, or examples."""
+        assert self.site is not None
+        loader = trainer.train_dataloader
+        if getattr(getattr(loader, "batch_sampler", None), "batch_size", None) != 1:
+            return
+        sampled_count = get_length(find_sampler(loader)) * trainer.world_size
+        item_count = max(sampled_count, get_length(getattr(loader, "dataset", ())))
+        declared_count = max(self.site.example_counts.values(), default=0)
+        if 2 * item_count < declared_count and (row_count := _get_batch_size(0, batch)) > 1:
+            raise ConfigurationError(
+                f"the loader has batch_size=1 and {item_count or 'an unknown number of'} items for "
+                f"{declared_count} declared examples, and a batch has {row_count} rows, so its "
+                "example count is unknown; pass count_examples to FederationCallback, or set "
+                "batch_size=None if each item is a batch"
+            )
 
     def _sum_step_examples(self, trainer: Trainer) -> dict[str, int]:
         assert self.site is not None
