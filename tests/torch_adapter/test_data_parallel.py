@@ -259,7 +259,6 @@ def test_rank_that_is_blocked_in_a_collective_does_not_hang_the_exit(federation,
     assert "rank 1 waits in a collective" in (tmp_path / "log").read_text()
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a blocked rank sends no shard")
 def test_sharded_private_block_is_saved_if_only_one_rank_leaves(federation, tmp_path):
     site_directory = federation.enroll_site()
     arguments = tmp_path, site_directory, start_unmatched_step

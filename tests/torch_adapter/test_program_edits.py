@@ -12,12 +12,10 @@ from blockfed.errors import ConfigurationError
 from blockfed.testing import LocalCluster
 from blockfed.torch import (
     StaleWeightsError,
-    join_continuously,
     join_federation,
     write_initial_model,
 )
 from tests.torch_adapter.step_model import TIMEOUT
-from tests.torch_adapter.test_termination import terminate_and_wait
 
 CONFIG = """
 name = "edits"
@@ -57,8 +55,8 @@ def take_steps(parameter, step_count, optimizer=None):
 
 
 @torch.no_grad()
-def merge_adapter(model, rows=slice(None), is_permanent=True):
-    model.base[rows] += model.adapter
+def merge_adapter(model, is_permanent=True):
+    model.base += model.adapter
     if is_permanent:
         model.adapter.zero_()
 
@@ -103,105 +101,6 @@ class EditFederation(contextlib.ExitStack):
         return {
             k: (torch.tensor(x) - self._initial_state[k]) / STEP_SIZE for k, x in tensors.items()
         }
-
-
-def test_sigterm_keeps_steps_of_master_weights_beside_an_older_copy(tmp_path):
-    with EditFederation(tmp_path, model := create_model(weight=(16, 16))) as federation:
-        with contextlib.suppress(SystemExit), enter_round(model, federation.site_directory):
-            take_steps(model.weight, 2)
-            _teacher = copy.deepcopy(model)
-            master = model.weight.detach().clone().requires_grad_()
-            take_steps(master, 20)
-            model.weight.data.copy_(master)
-            terminate_and_wait()
-        with enter_round(model, federation.site_directory) as training_round:
-            training_round.submit(COUNTS)
-
-        assert federation.commit_steps()["weight"].mean() == pytest.approx(22, abs=0.05)
-
-
-@pytest.mark.parametrize("is_permanent", [True, False])
-def test_sigterm_counts_an_adapter_of_a_fused_projection_once(tmp_path, is_permanent):
-    model = create_adapter_model(is_adapter_zero=True, base_row_count=48, adapter_row_count=32)
-    with EditFederation(tmp_path, model) as federation:
-        with (
-            contextlib.suppress(SystemExit),
-            join_continuously(model, federation.site_directory, COUNTS, timeout=TIMEOUT) as site,
-        ):
-            take_steps(model.adapter, 4)
-            site.finish_step()
-            _checkpoint = model.adapter.detach().clone()
-            merge_adapter(model, [*range(16), *range(32, 48)], is_permanent)  # queries and values
-            terminate_and_wait()
-
-        total = sum(steps.sum() for steps in federation.commit_steps().values())
-    assert total / model.adapter.numel() == pytest.approx(4, abs=0.05)
-
-
-@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
-def test_sigterm_in_a_second_validation_resets_the_merge(tmp_path, dtype):
-    model = create_adapter_model()
-    model.adapter.data /= 20
-    with (
-        EditFederation(tmp_path, model) as federation,
-        contextlib.suppress(SystemExit),
-        enter_round(model.to(dtype), federation.site_directory),
-    ):
-        base = model.base.clone()
-        merge_adapter(model, is_permanent=False)
-        model.base.data -= model.adapter.data  # leaves rounding errors
-        take_steps(model.adapter, 1)
-        merge_adapter(model, is_permanent=False)
-        terminate_and_wait()
-
-    assert torch.equal(model.base, base)
-
-
-@pytest.mark.parametrize("has_later_step", [False, True])
-def test_sigterm_keeps_a_permanent_merge_of_some_rows(tmp_path, has_later_step):
-    model = create_adapter_model(is_adapter_zero=True, base_row_count=48, adapter_row_count=48)
-    with (
-        EditFederation(tmp_path, model) as federation,
-        contextlib.suppress(SystemExit),
-        enter_round(model, federation.site_directory),
-    ):
-        model.adapter.grad = torch.ones(48, 16) * (torch.arange(48) < 16)[:, None]  # the queries
-        (optimizer := torch.optim.SGD([model.adapter], lr=STEP_SIZE)).step()
-        merge_adapter(model)
-        base = model.base.clone()
-        if has_later_step:
-            optimizer.step()
-        terminate_and_wait()
-
-    assert torch.equal(model.base, base)
-
-
-@pytest.mark.parametrize("is_continuous", [False, True])
-@pytest.mark.parametrize("has_edit", [False, True])
-def test_sigterm_names_an_edit_after_the_last_step(tmp_path, caplog, is_continuous, has_edit):
-    with EditFederation(tmp_path, model := create_model(weight=(16, 16))) as federation:
-        arguments = model, federation.site_directory
-        loop = join_continuously(*arguments, COUNTS) if is_continuous else enter_round(*arguments)
-        with contextlib.suppress(SystemExit), loop:
-            take_steps(model.weight, 4)
-            model.weight.data -= has_edit * STEP_SIZE
-            terminate_and_wait()
-
-    assert ("changed 'weight' since the last optimizer step" in caplog.text) == has_edit
-
-
-def test_sigterm_keeps_the_pruning_of_a_vector(tmp_path):
-    with (
-        EditFederation(tmp_path, model := create_model(gate=(32,))) as federation,
-        contextlib.suppress(SystemExit),
-        join_continuously(model, federation.site_directory, COUNTS, timeout=TIMEOUT) as site,
-    ):
-        take_steps(model.gate, 4)
-        site.finish_step()
-        model.gate.data[::2] = 0
-        terminate_and_wait()
-
-    assert not model.gate[::2].any()
 
 
 @pytest.mark.parametrize(

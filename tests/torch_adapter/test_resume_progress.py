@@ -68,7 +68,12 @@ def test_edit_before_the_first_step_needs_resume_progress(
 
 @pytest.mark.parametrize(
     ("is_resumed", "has_sigterm", "expected_values"),
-    [(True, False, [2, 1, 1, 0]), (False, False, [1, 1, 1, 0]), (False, True, [1, 1, 1, 0])],
+    [
+        (True, False, [2, 1, 1, 0]),
+        (False, False, [1, 1, 1, 0]),
+        (False, True, [2, 1, 1, 1]),
+        (True, True, [2, 1, 1, 1]),
+    ],
 )
 def test_edit_without_a_step_is_never_added_to_the_progress(
     federation, site_directory, caplog, is_resumed, has_sigterm, expected_values

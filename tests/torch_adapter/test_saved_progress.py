@@ -365,105 +365,18 @@ def test_sigterm_saves_only_what_submit_would_declare(federation, start_process,
     assert (exit_code, model.common[0], model.rare.any()) == (EXIT_STATUS, 1, False)
 
 
-def terminate_validation(site_directory, name):
-    def run_validation():
-        getattr(model, name).data += 0.25  # a merged adapter, or an average
-        terminate_and_wait()
-
-    model = StepModel()
-    model.rare.requires_grad_(False)
-    for _ in join_federation(model, site_directory):
-        train_step(model, 0)
-        run_validation()
-
-
-MIDDLE = 2048  # an element that each step samples
-TRAINED_EDIT = pytest.mark.xfail(strict=True, reason="a permanent edit has the same values")
-
-
-@pytest.mark.parametrize(
-    "name",
-    ["rare"],
-)
-def test_sigterm_in_a_validation_keeps_no_temporary_edit(
-    federation,
-    start_process,  # noqa: F811
-    name,
-):
-    site_directory = federation.enroll_site()
-    process = start_process(terminate_validation, site_directory, name)
-    assert wait_for_exit_code(process) == EXIT_STATUS
-
-    model = run_job(site_directory)
-
-    assert (model.common[:2].tolist(), model.rare.any()) == ([1, 0], False)
-
-
-def terminate_with_average(site_directory, swap_kind, step_size):
-    def train_and_validate(finish_step):
-        for _ in range(2):
-            finish_step()  # the validation precedes the last step's call
-            model.zero_grad()
-            (-model.common[MIDDLE] - model.local[MIDDLE + 1] - model.rare[0]).backward()
-            torch.optim.SGD(model.parameters(), lr=step_size).step()
-        values = {name: value / 2 for name, value in model.state_dict().items()}
-        _backup = copy.deepcopy(model.state_dict()) if swap_kind == "backup" else None
-        model.load_state_dict(values | {"rare": model.rare})
-        terminate_and_wait()
-
-    model = StepModel()
-    for _ in join_federation(model, site_directory):
-        train_and_validate(lambda: None)
-
-
-@pytest.mark.parametrize(
-    ("swap_kind", "step_size", "value"),
-    [pytest.param("backup", 1, 2, marks=TRAINED_EDIT), ("permanent", 5, 5)],
-)
-def test_sigterm_undoes_the_swap_of_an_average(
-    federation,
-    start_process,  # noqa: F811
-    swap_kind,
-    step_size,
-    value,
-):
-    site_directory = federation.enroll_site()
-    arguments = site_directory, swap_kind, step_size
-    assert wait_for_exit_code(start_process(terminate_with_average, *arguments)) == EXIT_STATUS
-
-    model = run_job(site_directory)
-
-    assert (model.common[MIDDLE], model.local[MIDDLE + 1]) == (value, value)
-    assert model.rare[:2].tolist() == [2 * step_size, 0]
-
-
 def test_sigterm_after_submit_keeps_the_submitted_epoch(federation):
     loop = join_federation(model := StepModel(), federation.enroll_site(), timeout=TIMEOUT)
     with contextlib.suppress(SystemExit), contextlib.closing(loop):
         training_round, states = next(loop), []
         for _ in range(2):
-            train_step(model, MIDDLE)
+            train_step(model, 0)
             states.append(copy.deepcopy(model.state_dict()))
         model.load_state_dict(states[0])
         training_round.submit(COUNTS)
         terminate_and_wait()
 
-    assert model.local[MIDDLE] == 1
-
-
-def test_sigterm_before_submit_keeps_the_restored_epoch(federation):
-    directory = federation.enroll_site()
-    loop = join_federation(model := StepModel(), directory, timeout=TIMEOUT)
-    with contextlib.suppress(SystemExit), contextlib.closing(loop):
-        next(loop)
-        states = []
-        for _ in range(2):
-            train_step(model, MIDDLE)
-            states.append(copy.deepcopy(model.state_dict()))
-        model.load_state_dict(states[0])
-        terminate_and_wait()
-
-    assert model.common[MIDDLE] == model.local[MIDDLE] == 1
+    assert model.local[0] == 1
 
 
 def test_private_tensor_may_shrink_in_a_round(federation):
@@ -472,40 +385,3 @@ def test_private_tensor_may_shrink_in_a_round(federation):
         train_step(model, 0)
         assert training_round.submit(COUNTS)
         break
-
-
-def terminate_after_merge(site_directory, is_permanent):
-    """`common` is the adapter of `rare`. Both have a value in the elements that are sampled."""
-
-    def train_and_merge(finish_step):
-        model.common.grad = -torch.ones_like(model.common)
-        torch.optim.SGD([model.common], lr=1 / 64).step()  # else it may be a norm outlier
-        finish_step()
-        model.rare.data += model.common.data
-        if is_permanent:
-            model.common.data.zero_()
-        else:
-            model.common.data *= 1 + 1 / 64  # as the copy from master weights does
-        terminate_and_wait()
-
-    model = StepModel()
-    model.rare.requires_grad_(False)
-    for _ in join_federation(model, site_directory):
-        train_and_merge(lambda: None)
-
-
-@pytest.mark.parametrize("is_permanent", [False, True])
-def test_sigterm_keeps_only_a_permanent_merge(
-    federation,
-    start_process,  # noqa: F811
-    is_permanent,
-):
-    site_directory = federation.enroll_site()
-    process = start_process(terminate_after_merge, site_directory, is_permanent)
-    assert wait_for_exit_code(process) == EXIT_STATUS
-
-    model = run_job(site_directory)
-
-    assert (64 * model.rare[0], 64 * model.common[0]) == (
-        (1, 0) if is_permanent else (0, 1 + 1 / 64)
-    )

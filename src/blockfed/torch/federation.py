@@ -24,9 +24,11 @@ from blockfed.site.policy import PolicyError
 from blockfed.site.rounds import UploadTimer
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
+from blockfed.torch.boundary import find_private_paths
 from blockfed.torch.declaration import BlockSelector
 from blockfed.torch.evaluation_state import advance_in_training_mode, use_training_mode
 from blockfed.torch.examples import StepExamples, convert_step_examples
+from blockfed.torch.exit_barrier import BoundaryMatch
 from blockfed.torch.failed_runs import end_failed_run
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import add_omitted_blocks, log_drop
@@ -34,11 +36,13 @@ from blockfed.torch.held_restore import HeldRestore, HeldValues
 from blockfed.torch.limits import IterateCopies, TrainingLimiter
 from blockfed.torch.naming import is_sharded_module
 from blockfed.torch.outbox_write import OutboxWrite
+from blockfed.torch.private_saver import PrivateSaver
 from blockfed.torch.progress import SavedProgress
 from blockfed.torch.ranks import find_process_group
 from blockfed.torch.rendezvous import run_single_rank, wait_for_ranks
 from blockfed.torch.resume import Resumption
 from blockfed.torch.revert_check import StaleWeightsError
+from blockfed.torch.round_boundary import RoundBoundary
 from blockfed.torch.round_progress import RoundProgress
 from blockfed.torch.session import SAVE_ERRORS, SiteSession, Update, convert_metrics, log_refusal
 from blockfed.torch.sharding import run_sharded_rounds
@@ -47,8 +51,18 @@ from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
 from blockfed.torch.step_tracker import StepTracker
 from blockfed.torch.steps import observe_steps
-from blockfed.torch.termination import defer_interrupt, termination
-from blockfed.torch.unsubmitted import find_changed_blocks, save_unsubmitted_training
+from blockfed.torch.termination import termination
+from blockfed.torch.unsubmitted import (
+    find_changed_blocks,
+    save_on_mismatch,
+    save_unsubmitted_training,
+)
+
+MISMATCH_MESSAGE = (
+    "the round's steps are not resumed, because it was interrupted while the parameters differed "
+    "from those of its last step; call finish_step after each step, and copy_progress before a "
+    "validation that changes them"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -66,7 +80,7 @@ def join_federation(
     After `round_count` rounds, the loop waits for the outcome of the last update, loads the latest
     version and ends. Leaving the loop earlier does not wait: an update that is not yet final is
     resent on request while the process lives, and after that from the outbox at the next start.
-    The site's next job resumes held blocks, and a round's training that SIGTERM interrupted.
+    The site's next job resumes held blocks, and a round's training that a signal interrupted.
 
     Each wait for the cluster retries through outages, and raises TimeoutError after `timeout`
     seconds. That includes the wait for a round to close.
@@ -127,6 +141,7 @@ def _run_rounds(
             blocks = find_parameter_blocks(session.binding)
             with mask_steps(model, blocks, training_round._get_masked_blocks):
                 yield training_round
+                training_round._boundary.close()
             session.save_private_blocks(is_submitted=False)
             training_round._end_round()
         if training_round and training_round._base:
@@ -175,8 +190,12 @@ class TrainingRound:
         self._resumption.restore_examples(self._limiter.examples)
         session.load_version(base)
         self._steps = StepTracker(session.binding.model)
+        self._saver: PrivateSaver = previous._saver if previous else PrivateSaver(session)
+        directory, paths = session.client.directory, find_private_paths(session.binding)
+        self._boundary = RoundBoundary(self._model, directory, paths, self._steps, self._saver)
+        self._exit_match: BoundaryMatch | None = None  # on several ranks, as they have agreed
         values = HeldValues(session, self._resumption, base.tensors, self._limiter.examples)
-        self._held = HeldRestore(self._model, self._steps, values)
+        self._held = HeldRestore(self._model, self._steps, self._boundary, values)
         session.selector.start_round(session.binding)
         self._private_steps: _PrivateStepObserver | None = _PrivateStepObserver(session)
         self._training_started_at = time.monotonic()
@@ -200,17 +219,29 @@ class TrainingRound:
         self._get_base()
         self._held.resume_progress()
 
+    def copy_progress(self) -> None:
+        """Call this before a validation that swaps or merges weights.
+
+        It copies the parameters to an unnamed file. Leaving the loop before the next step or
+        `submit` restores them, so an interruption keeps the finished steps.
+        """
+        self._get_base()
+        self._boundary.copy_progress()
+
+    @termination.defer_exit()
     def finish_step(
         self, example_counts: Mapping[str, int], *, example_count: StepExamples
     ) -> None:
         """Call this after each optimizer step, so that `max_local_epochs` can limit the update.
 
         `example_counts` is as in `submit`. `example_count` gives this step's examples: one number
-        for every modality, or a mapping by modality or block.
+        for every modality, or a mapping by modality or block. After a SIGTERM that the program does
+        not handle, it raises `SystemExit`.
         """
         if due_blocks := self._count_step(example_counts, example_count):
             self._held.restore_blocks(due_blocks)  # a scaler may have skipped every step
             self._iterates.save_iterates(self._limit_blocks(due_blocks))
+        self._boundary.finish_step()
 
     @use_training_mode
     def submit(
@@ -228,6 +259,24 @@ class TrainingRound:
 
         `step_count` replaces the observed number of optimizer steps in this round.
         """
+        try:
+            return self._submit_update(example_counts, metrics, step_count)
+        finally:
+            self._boundary.record_submit()
+
+    def report_evaluation(
+        self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
+    ) -> None:
+        """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
+        session, values = self._session, convert_metrics(metrics)
+        session.report_evaluation(self._get_base(), values, example_count, session.timeout)
+
+    def _submit_update(
+        self,
+        example_counts: Mapping[str, int],
+        metrics: Mapping[str, SupportsFloat] | None,
+        step_count: int | None,
+    ) -> Submission | None:
         session, base, started_at = self._session, self._get_base(), time.monotonic()
         if self._submission:
             raise BlockfedError(f"this site has already submitted from version {base.number}")
@@ -274,13 +323,6 @@ class TrainingRound:
         self._has_offered_training = True
         return None
 
-    def report_evaluation(
-        self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
-    ) -> None:
-        """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
-        session, values = self._session, convert_metrics(metrics)
-        session.report_evaluation(self._get_base(), values, example_count, session.timeout)
-
     def _count_step(
         self, example_counts: Mapping[str, int], example_count: StepExamples
     ) -> dict[str, str]:
@@ -289,7 +331,6 @@ class TrainingRound:
         self._limiter.count_step(example_counts, step_counts)
         self._limiter.record_checksums()
         self._steps.stepped_paths.clear()
-        self._session.record_step_end()
         self._example_counts = dict(example_counts)
         return self._limiter.find_due_blocks(self._resumption.kept_blocks.count_held_rounds(base))
 
@@ -313,9 +354,10 @@ class TrainingRound:
         offer = self._resumption.kept_blocks.build_offer(update)
         values = select_tensors(session.binding, offer.blocks, TensorKind.PARAMETER)
         offered = offer.build_progress(base.id, values, self._limiter.examples.list_block_counts())
-        with termination.defer_exit(), defer_interrupt() as is_interrupted:
+        with termination.defer_exit():
             write = OutboxWrite(session, update, arrays, offered, omitted)
-            if submission := write.wait_until_done(session.timeout, is_interrupted):
+            submission = write.wait_until_done(session.timeout, lambda: termination.is_interrupted)
+            if submission:
                 self._has_offered_training = self._has_upload = True
                 self._held.close()
                 self._loop_progress.record_offer(submission, offered, omitted)
@@ -343,31 +385,40 @@ class TrainingRound:
     def _close_round(self) -> None:
         self._base = self._private_steps = self._submission = None
         self._steps.close()
+        self._boundary.close()
         self._held.close()
         self._loop_progress.release_version()
         del self._resumption
 
     @termination.defer_exit()
     def _end_after_interruption(self) -> None:
-        """After `break`, an exception or SIGTERM. It does not raise over another error."""
+        """After `break`, an exception or a signal. It does not raise over another error."""
         if sys.is_finalizing():
             return
-        self._session.save_after_interruption()
+        match = self._exit_match or self._boundary.restore_at_exit()
+        self._session.save_after_interruption(match.is_private)
         if self._base is None:
             return
         try:
             if not self._has_upload:
-                self._session.bind_module()
-            if termination.is_requested and not self._has_offered_training:
-                tensors = self._base.tensors
-                self._session.undo_frozen_edits(lambda name: convert_to_tensor(tensors[name]))
-                self._session.log_trained_edits()
+                self._bind_module(self._base)
+            is_unsent = not self._has_offered_training
+            if is_unsent and not match.is_whole:
+                logger.warning(MISMATCH_MESSAGE)
+            if is_unsent and match.is_whole and termination.is_interrupted:
                 self._keep_interrupted_training(self._base)
-                self._close_round()
-            else:
+            elif match.is_whole or not self._session.privacy:
                 self._end_round()
         except SAVE_ERRORS as error:
             logger.error("the round's training was not saved: %s", error)
+        finally:
+            if self._base:
+                self._close_round()
+
+    def _bind_module(self, base: Version) -> None:
+        blocks, max_staleness = self._held.restored_blocks, self._info.status.max_staleness
+        with save_on_mismatch(self._session, base, blocks, self._steps.step_count, max_staleness):
+            self._session.bind_module()
 
     def _keep_interrupted_training(self, base: Version) -> None:
         """Leave the blocks that `submit` would have declared to the site's next job."""

@@ -36,6 +36,7 @@ from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import add_change, select_tensors
 from blockfed.torch.step_tracker import StepTracker
 from blockfed.torch.steps import observe_step_starts, observe_steps
+from blockfed.torch.termination import termination
 from blockfed.torch.weight_copies import copy_tensors
 
 REMEDY = "call training_round.resume_progress() before you edit, copy or checkpoint the module"
@@ -142,13 +143,14 @@ class HeldRestore:
         self,
         model: nn.Module,
         tracker: StepTracker,
+        boundary: Boundary,
         values: HeldValues | None,
         ranks: RankGroup | None = None,
     ) -> None:
         self.values = values  # None on the other ranks, and after `close`
         self.restored_blocks: set[str] = set()
         self.is_ignoring_steps = False  # other replicas would not get the values
-        self._model, self._tracker, self._ranks = model, tracker, ranks
+        self._model, self._tracker, self._boundary, self._ranks = model, tracker, boundary, ranks
         self._pending_blocks = self._run_on_owner(HeldValues.list_blocks)
         self._start = Boundary(model)  # the module just before the first write
         self._reloads, self._correction = ReloadCheck(model), DistanceCorrection()
@@ -221,6 +223,7 @@ class HeldRestore:
                 f"uncounted training, so nothing is sent; {REMEDY}"
             )
 
+    @termination.defer_exit()
     def _write_blocks(self, blocks: set[str], precedes_training: bool) -> None:
         if self._ranks:
             self._ranks.gather_state()
@@ -233,7 +236,7 @@ class HeldRestore:
             if not self.restored_blocks:
                 self._start.record_state()
             self.restored_blocks |= blocks & self._run_on_owner(HeldValues.list_blocks)
-            with _preserve_versions(tensors.values()):
+            with self._boundary.follow_change(), _preserve_versions(tensors.values()):
                 self._run_on_owner(lambda x: x.write_values(blocks))
                 if self._ranks:
                     self._ranks.broadcast_state(paths)

@@ -11,11 +11,15 @@ from typing import Any, SupportsFloat
 from torch import nn
 
 from blockfed.site.client import Submission
+from blockfed.torch.boundary import find_private_paths
 from blockfed.torch.evaluation_state import use_training_mode
 from blockfed.torch.examples import StepExamples
+from blockfed.torch.exit_barrier import FULL_MATCH, BoundaryMatch
 from blockfed.torch.held_restore import HeldRestore
 from blockfed.torch.limits import IterateCopies
+from blockfed.torch.private_saver import PrivateSaver
 from blockfed.torch.ranks import RankGroup
+from blockfed.torch.round_boundary import RoundBoundary
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
 from blockfed.torch.step_tracker import StepTracker
@@ -28,6 +32,7 @@ def run_sharded_rounds(
     """Yield a `ShardedRound` on every rank for each round that `run_rounds` yields on rank 0."""
     ranks = RankGroup(model, has_long_waits=True)
     owner_round: Any = None
+    saver: PrivateSaver | None = None
 
     def start_round() -> int | None:
         nonlocal owner_round
@@ -45,28 +50,35 @@ def run_sharded_rounds(
         contextlib.closing(run_rounds(ranks.module)) as rounds,
     ):
         while (base_version := _run_and_scatter(ranks, start_round)) is not None:
-            try:
-                paths, blocks = ranks.run_on_owner(describe_module)
-                ranks.observe_inputs(blocks, lambda: owner_round._session.selector)
-                sharded_round = ShardedRound(ranks, owner_round, base_version, model)
-                with (
-                    contextlib.closing(sharded_round._steps),
-                    freeze_layers(model, paths),
-                    mask_steps(model, blocks, sharded_round._get_masked_blocks),
-                ):
+            paths, blocks = ranks.run_on_owner(describe_module)
+            ranks.observe_inputs(blocks, lambda: owner_round._session.selector)
+            saver = saver or PrivateSaver(owner_round and owner_round._session, ranks)
+            sharded_round = ShardedRound(ranks, owner_round, base_version, model, saver)
+            with (
+                contextlib.closing(sharded_round._steps),
+                contextlib.closing(sharded_round._boundary),
+                freeze_layers(model, paths),
+                mask_steps(model, blocks, sharded_round._get_masked_blocks),
+            ):
+                try:
                     yield sharded_round
-            except GeneratorExit:
-                with termination.defer_interrupt_if_requested():
-                    ranks.gather_after_interruption()
-                raise
+                except GeneratorExit:
+                    sharded_round._gather_after_interruption()
+                    raise
             ranks.gather_state()
+            sharded_round._record_match(FULL_MATCH)
 
 
 class ShardedRound:
     """A `TrainingRound` whose methods every rank calls. The arguments of rank 0 are used."""
 
     def __init__(
-        self, ranks: RankGroup, owner_round: Any, base_version: int, model: nn.Module
+        self,
+        ranks: RankGroup,
+        owner_round: Any,
+        base_version: int,
+        model: nn.Module,
+        saver: PrivateSaver,
     ) -> None:
         self.base_version = base_version
         self.declared_counts: dict[str, int] = {}
@@ -77,13 +89,17 @@ class ShardedRound:
         self._steps = StepTracker(model)
         self._iterates = IterateCopies(model)
         self._has_submitted = False
-        self._held = HeldRestore(
-            model, self._steps, owner_round and owner_round._held.values, ranks
-        )
+        paths = ranks.run_on_owner(lambda: find_private_paths(owner_round._session.binding))
+        directory = owner_round and owner_round._session.client.directory
+        self._boundary = RoundBoundary(model, directory, paths, self._steps, saver, ranks)
+        values = owner_round and owner_round._held.values
+        self._held = HeldRestore(model, self._steps, self._boundary, values, ranks)
         if owner_round:
             owner_round._steps.close()
             owner_round._steps = self._steps  # under FSDP2, no optimizer has the owner's module
-            owner_round._held = self._held
+            owner_round._boundary, owner_round._held = self._boundary, self._held
+        if ranks.host_copy:  # until a gather, it lacks the round's steps
+            self._record_match(BoundaryMatch(is_whole=False, is_private=True))
 
     @property
     def seconds_left(self) -> float:
@@ -92,9 +108,14 @@ class ShardedRound:
 
     @use_training_mode
     def resume_progress(self) -> None:
-        self._ranks.run_on_owner(lambda: self._round._get_base().number)  # raises after the round
+        self._verify_round()
         self._held.resume_progress()
 
+    def copy_progress(self) -> None:
+        self._verify_round()
+        self._boundary.copy_progress()
+
+    @termination.defer_exit()
     def finish_step(
         self, example_counts: Mapping[str, int], *, example_count: StepExamples
     ) -> None:
@@ -106,6 +127,7 @@ class ShardedRound:
             paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
             self._iterates.save_iterates(paths)
             self.limited_blocks = self.limited_blocks.union(due)
+        self._boundary.finish_step()
 
     @use_training_mode
     def submit(
@@ -123,12 +145,14 @@ class ShardedRound:
             submission = self._round.submit(example_counts, metrics, step_count=step_count)
             return self._round.declared_counts
 
-        self._ranks.gather_state()
-        if self.limited_blocks:  # first, because the check for stale weights reads the shards
-            paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
-            self._iterates.restore_iterates(paths)
-        self._held.restore_blocks()
-        self.declared_counts = _run_and_scatter(self._ranks, submit_update)
+        try:
+            self._ranks.gather_state()
+            with termination.defer_exit():
+                self._restore_limited_blocks()  # the check for stale weights reads the shards
+                self._held.restore_blocks()
+            self.declared_counts = _run_and_scatter(self._ranks, submit_update)
+        finally:
+            self._boundary.record_submit()
         self._has_submitted = True
         return submission
 
@@ -136,6 +160,22 @@ class ShardedRound:
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
     ) -> None:
         self._ranks.run_on_owner(lambda: self._round.report_evaluation(metrics, example_count))
+
+    def _restore_limited_blocks(self) -> None:
+        if self.limited_blocks:
+            paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
+            self._iterates.restore_iterates(paths)
+
+    @termination.defer_exit()
+    def _gather_after_interruption(self) -> None:
+        self._record_match(self._ranks.gather_after_interruption(self._boundary.restore_at_exit()))
+
+    def _record_match(self, match: BoundaryMatch) -> None:
+        if self._round:
+            self._round._exit_match = match
+
+    def _verify_round(self) -> None:
+        self._ranks.run_on_owner(lambda: self._round._get_base().number)
 
     def _get_masked_blocks(self) -> frozenset[str]:
         return frozenset() if self._has_submitted else self.limited_blocks
