@@ -30,7 +30,6 @@ from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.evaluation_state import enter_training_mode
 from blockfed.torch.evidence import ReferenceReader
-from blockfed.torch.frozen_parameters import FrozenParameterLog
 from blockfed.torch.last_binding import find_bound_tensors
 from blockfed.torch.lookup_tables import find_shared_tables
 from blockfed.torch.optimizers import discover_optimizers
@@ -40,7 +39,6 @@ from blockfed.torch.quantized import UnchangedArrays
 from blockfed.torch.ranks import find_process_group, validate_process_group
 from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
-from blockfed.torch.weight_copies import copy_tensors
 
 SAVE_ERRORS = (BlockfedError, OSError, RuntimeError, SafetensorError)
 
@@ -113,7 +111,6 @@ class SiteSession:
         self._log_omitted_blocks("the module lacks the appended blocks %s")
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self._changed_constants: set[str] = set()
-        self._frozen_log: FrozenParameterLog | None = None
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
         build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
@@ -126,11 +123,6 @@ class SiteSession:
     @property
     def trainable_blocks(self) -> set[str]:
         return (self.binding.shared_blocks & self.binding.permitted_blocks) - self.frozen_blocks
-
-    def record_step_end(self) -> None:
-        """Call it in `finish_step`, when master weights and constraints have reached the module."""
-        if self._frozen_log:
-            self._frozen_log.finish_step()
 
     def record_private_step(self) -> None:
         self._private_history.record_step(self.binding.private_tensors.values())
@@ -260,33 +252,9 @@ class SiteSession:
         """Load `version` into the module, except for the tensors that `progress` replaces."""
         with self.revert_check.record_load(self.binding, version):
             self.binding.load_version({**version.tensors, **(progress or {})})
-        self._frozen_log = FrozenParameterLog(self.binding, version)
 
     def stop_sampling(self) -> None:
         self.revert_check.close()
-        self._frozen_log = None
-
-    def undo_frozen_edits(self, read_reference: ReferenceReader) -> None:
-        """Call it after an interruption between steps. `read_reference` gives the last load."""
-        if not (self._frozen_log and (names := self._frozen_log.list_edited_names())):
-            return
-        self.bind_module()
-        if not self._frozen_log.has_trained_reset(self.binding.tensors):  # else a permanent merge
-            message = "the frozen parameters %s changed after the last step, so they are reset"
-            logger.warning(message, format_names(names))
-            sources = {name: read_reference(name) for name in names}
-            copy_tensors(sources, self.binding.tensors, self.binding.model)
-            self.revert_check.record_progress({self.binding.schema.tensors[x].block for x in names})
-
-    def log_trained_edits(self) -> None:
-        """Call it after `undo_frozen_edits`. By value, a temporary edit equals a permanent one."""
-        if names := self.revert_check.find_edited_tensors(self.binding):
-            logger.warning(
-                "SIGTERM interrupted the program after it had changed %s since the last optimizer "
-                "step, and those values count as its training; undo a temporary edit, such as a "
-                "swapped-in average, in a finally clause",
-                format_names(names),
-            )
 
     def compute_block_counts(self, example_counts: Mapping[str, int]) -> dict[str, int]:
         """Return the example count of each block that may train."""
