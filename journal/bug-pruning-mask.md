@@ -1,6 +1,6 @@
 # An attached pruning mask ends the job and drops its steps
 
-**Open. Found by** an independent test of the trainers, by a model. Under Lightning's `ModelPruning`, the next snapshot raises `ModelMismatchError`, and the private blocks are not saved.
+**Found by** an independent test of the trainers, by a model. Under Lightning's `ModelPruning`, the next snapshot raised `ModelMismatchError`, and the private blocks were not saved.
 
 **Cause.** `torch.nn.utils.prune` renames `weight` to `weight_orig` and adds the buffer `weight_mask`. Each snapshot, merge and save matches the module's names again.
 
@@ -24,4 +24,13 @@ the version in every round, and the merge would need a second set of values.
 **No error at the start.** `FederationCallback` could refuse Lightning's own `ModelPruning` before any training. But two jobs with that very class and constant arguments are exact today: one whose module calls
 `prune.remove` in `on_train_epoch_end`, and one of a single epoch that lists it first (`test_model_pruning_works_if_no_snapshot_sees_a_mask`). Nothing shows before training whether a hook will remove the mask, so it was left out.
 
-**Test.** `test_steps_under_model_pruning_are_submitted` is an expected failure. It turns the rewind off, which would discard the steps that it expects.
+**Fix: save, then refuse.** The error stays, and names `prune.remove`. The private blocks and `unsubmitted.safetensors` are written under the names of the last valid binding, with unmasked values.
+No update or progress file uses that binding, so the three results above cannot return by themselves. Any other mismatch that leaves those tensors in the module, such as a new buffer, is saved alike.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Reading the last binding's tensor objects | A buffer that the program has replaced, or FSDP2's host copy of a renamed parameter, would be older than the other tensors. Each name is looked up again, also with `_orig`. |
+| Leaving the steps to the next job | That sends them, without the checks that a mask defeats. |
+| A file at a continuous job's merge | Its values would contain the pending update, and could count twice. The shared steps since that snapshot are dropped. Held and carried blocks are left out of the file for the same reason. |
+
+**Tests.** `tests/torch_adapter/test_pruning.py` and `test_steps_under_model_pruning_are_saved_and_refused`.

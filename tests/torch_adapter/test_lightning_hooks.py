@@ -407,18 +407,21 @@ def test_short_batch_out_of_order_counts_each_example_once(federation, collate_f
     assert update.trained_counts == {"rare": 5}
 
 
-@pytest.mark.xfail(raises=ModelMismatchError, strict=True, reason="pruning renames the parameter")
-def test_steps_under_model_pruning_are_submitted(federation, loader):
-    module, trainer = StepModule(), build_trainer(federation.enroll_site())
+def test_steps_under_model_pruning_are_saved_and_refused(federation, loader):
+    module, trainer = StepModule(), build_trainer(site_directory := federation.enroll_site())
     parameters = [(module.network, "common")]
     pruning = lightning.pytorch.callbacks.ModelPruning(
         "l1_unstructured", parameters, amount=1, use_lottery_ticket_hypothesis=False
     )
     trainer.callbacks.append(pruning)
-    trainer.fit(module, loader)
-    federation.commit_updates()
+    with pytest.raises(ModelMismatchError, match=r"prune\.remove"):
+        trainer.fit(module, loader)
 
-    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
+    assert load_file(site_directory / "private.safetensors")["local"][:4].tolist() == [1, 1, 1, 0]
+    unsubmitted = load_file(site_directory / "unsubmitted.safetensors")
+    assert unsubmitted["common"][:4].tolist() == [1, 1, 1, 0]
+    federation.cluster.close_round(TIMEOUT)
+    assert federation.fetch_values("common", 4) == [0] * 4
 
 
 class PermanentPruningModule(StepModule):

@@ -46,6 +46,7 @@ from blockfed.torch.session import SAVE_ERRORS, SiteSession, convert_metrics
 from blockfed.torch.snapshot import Snapshot, carry_change, select_tensors
 from blockfed.torch.termination import termination
 from blockfed.torch.transfer import BackgroundTransfer
+from blockfed.torch.unsubmitted import save_on_mismatch
 
 STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for this site
 EXIT_SILENCE_SECONDS = 30
@@ -164,9 +165,11 @@ class Merger:
         self, example_counts: Mapping[str, int], metrics: Mapping[str, SupportsFloat]
     ) -> None:
         step_count = self._earlier_step_count + self._step_count
-        update = self._session.prepare_update(
-            self.base, example_counts, metrics, step_count, self._progress_blocks
-        )
+        blocks, max_staleness = self._progress_blocks, self._info.status.max_staleness
+        with save_on_mismatch(self._session, self.base, blocks, self._step_count, max_staleness):
+            update = self._session.prepare_update(
+                self.base, example_counts, metrics, step_count, blocks
+            )
         weights = update.selection.example_counts
         trained_counts = self._example_counter.compute_trained_counts(example_counts, weights)
         update = replace(update, trained_counts=trained_counts)
