@@ -21,8 +21,8 @@ With PyTorch 2.13, most such restarts already failed in `init_process_group`, al
 `tests/torch_adapter/test_data_parallel.py`. The first used to make rank 1 wait until rank 0 had exited, which no gather can
 survive. Rank 1 now waits until the first timeout has passed, and the test also compares both shards' values.
 
-**Still open.** If only some ranks leave, the others are inside a step, and their shards are not saved.
-The continuous loop gathers nothing after an exception, even on every rank, because it cannot know that the others have left without waiting for them.
+**What that left.** If only some ranks left, the others were inside a step, and their shards were not saved.
+The continuous loop gathered nothing after an exception, even on every rank. [periodic-private-saves.md](periodic-private-saves.md) closes both, and shortens the waits.
 
 **An attempt that was undone.** When the ranks stopped waiting, each barrier thread sent its private shards to rank 0, which saved them if all matched checksums
 of the same step. The continuous loop took that path after every exception. It saved exact values with three ranks and uneven shards, but an independent test, by a model, found three regressions under `torchrun`:

@@ -16,10 +16,11 @@ from torch import distributed
 from blockfed.torch.group_pool import acquire_group, get_store, record_failure, release_group
 from blockfed.torch.termination import termination
 
-# For a rank that is blocked in a collective or does not answer, and after SIGTERM.
-MIN_WAIT_SECONDS = 30.0
+# After a failure, and for a rank that is blocked in a collective, where it handles no signal.
+# `torchrun` kills the ranks 30 s after its signal, and the saves need a part of that time.
+FAILURE_WAIT_SECONDS = 10.0
+MIN_WAIT_SECONDS = 30.0  # after SIGTERM, and for a rank that reports no collective counts
 MAX_WAIT_SECONDS = 1800.0  # for any other rank; the default timeout of a Gloo collective
-FAILURE_WAIT_SECONDS = 10.0  # after an exception or Ctrl-C; `torchrun` kills 30 s after its signal
 POLL_SECONDS = 1
 
 logger = logging.getLogger(__name__)
@@ -146,20 +147,19 @@ def _validate_wait(states: list[_RankState]) -> None:
     wait_seconds = max(state.wait_seconds for state in states)
     has_failed = any(state.report and state.report.has_failed for state in states)
     is_terminating = any(state.is_terminating for state in states)
-    is_overdue = wait_seconds > MAX_WAIT_SECONDS or has_failed or is_terminating
-    min_wait_seconds = FAILURE_WAIT_SECONDS if has_failed else MIN_WAIT_SECONDS
     for rank, state in enumerate(states):
-        if state.report or wait_seconds < min_wait_seconds:
+        if state.report:
             continue
-        if is_overdue:
-            raise RuntimeError(f"rank {rank} has not left the loop after {wait_seconds:.0f} s")
-        if any(other.report and _is_blocked_by(state, other) for other in states):
+        is_blocked = any(other.report and _is_blocked_by(state, other) for other in states)
+        if is_blocked and wait_seconds >= FAILURE_WAIT_SECONDS:
             raise RuntimeError(f"rank {rank} waits in a collective for a rank that left the loop")
+        is_short = is_terminating or state.collective_counts is None
+        timeout = MIN_WAIT_SECONDS if is_short else MAX_WAIT_SECONDS
+        if wait_seconds >= (FAILURE_WAIT_SECONDS if has_failed else timeout):
+            raise RuntimeError(f"rank {rank} has not left the loop after {wait_seconds:.0f} s")
 
 
 def _is_blocked_by(state: _RankState, other: _RankState) -> bool:
     """Return whether `state` has started a collective that `other` has not."""
-    counts, other_counts = state.collective_counts, other.collective_counts
-    if counts is None or other_counts is None:
-        return True
+    counts, other_counts = state.collective_counts or {}, other.collective_counts or {}
     return any(count > other_counts.get(name, count) for name, count in counts.items())
