@@ -38,3 +38,16 @@ value, such as minus half of the held progress.
 
 A test expected a step that returns the only changed element to the version to count as training. If that step leaves the *whole*
 module at its start, the progress is assigned again. Only a constructed gradient does that, so the rule stayed.
+
+## Boundaries in a generator
+
+`RoundBoundary` applies [step boundaries](step-boundaries.md) to `join_federation`, whose generator sees only `GeneratorExit`.
+
+| Exit | Decision |
+|---|---|
+| SIGTERM, Ctrl-C | The signal handler leaves a flag, so the last boundary is verified and resumed. |
+| `break`, an exception, `sys.exit` | They cannot be told apart, and an edit before `break` is permanent. The module is saved as it is, unless `copy_progress` has declared later edits temporary. |
+| SIGTERM under FSDP2 without `finish_step` | Each rank's timer would end it at another step, and the shards would not match. The first rank's decision is broadcast after each optimizer step. |
+
+The prototype shifted every parameter of a schedule-free optimizer without a check, which adds the progress twice after the program's own checkpoint.
+`EditCheck` follows the mode switches, so that edit raises too. Under FSDP2, it reads only the first rank's shard.

@@ -4,12 +4,13 @@ import contextlib
 
 import pytest
 import torch
+from schedulefree import SGDScheduleFree
 
 from blockfed import Client
 from blockfed.errors import BlockfedError, ConfigurationError
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_held_progress import train_after_untracked_reload
-from tests.torch_adapter.test_program_edits import enter_round
+from tests.torch_adapter.test_program_edits import enter_round, expect_error_unless
 from tests.torch_adapter.test_termination import terminate_and_wait
 
 
@@ -122,6 +123,24 @@ def test_step_back_to_the_version_in_16_bits_is_no_reload(site_directory):
 
         assert training_round.submit(COUNTS)
         assert model.rare[:3].tolist() == [1, 2, 1]
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_mode_switch_is_no_edit_and_hides_none(site_directory, has_checkpoint):
+    optimizer = SGDScheduleFree([(model := StepModel()).rare])
+    optimizer.train()
+    model(5).backward()
+    for _ in range(4):
+        optimizer.step()
+    with enter_round(model, site_directory) as training_round:
+        optimizer.eval()
+        if has_checkpoint:
+            model.rare.data[0] = 2
+        optimizer.train()
+        with expect_error_unless(not has_checkpoint):
+            training_round.resume_progress()
+
+            assert model.rare[:6].tolist() == pytest.approx([2, 1, 1, 1, 1, 1])
 
 
 def test_resume_progress_raises_after_its_round(federation):

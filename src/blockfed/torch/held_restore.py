@@ -23,6 +23,7 @@ from blockfed.torch.arrays import convert_to_array, convert_to_tensor, get_local
 from blockfed.torch.binding import Arrays
 from blockfed.torch.boundary import Boundary
 from blockfed.torch.distance_estimate import DistanceCorrection
+from blockfed.torch.edit_check import EditCheck
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
@@ -62,12 +63,18 @@ class HeldValues:
         }
         self._paths = {name: name for name in self._tensors}  # in the module
         self._bind_tensors()
+        # A schedule-free optimizer's mode switch moves these, so they are not compared by value.
+        self._switched_checks = {
+            name: EditCheck([parameter])
+            for name, tensor in self._tensors.items()
+            if find_iterate(parameter := get_trained_tensor(tensor)) is not None
+        }
 
     def list_blocks(self) -> set[str]:
         return set(self._resumption.blocks)
 
-    def prepare_restore(self, blocks: set[str], precedes_training: bool) -> set[str]:
-        """Return the paths that `write_values` will write.
+    def verify_blocks(self, blocks: set[str], precedes_training: bool) -> None:
+        """Raise if their first write would erase an edit.
 
         After the round's training, a change is training that no hook observed. It started from
         the version, as the held progress did, so it replaces that progress.
@@ -85,7 +92,6 @@ class HeldValues:
             )
         log_drop(edited_blocks, f"a change without an optimizer step has replaced it; {REMEDY}")
         self._discard_blocks(edited_blocks)
-        return set(self.select_base_values(blocks))
 
     def select_base_values(self, blocks: set[str]) -> dict[str, Tensor]:
         """Return the version's values of the parameters with progress, by their paths."""
@@ -112,19 +118,18 @@ class HeldValues:
         """A frozen parameter, such as a momentum encoder's, may change before the first step."""
         live = self._tensors[name]
         is_ignored = not live.requires_grad and (precedes_training or name not in self._values)
-        if is_ignored or self._has_iterate(name):
+        if is_ignored or (
+            name in self._switched_checks and not self._switched_checks[name].has_edit()
+        ):
             return False
         arrays = convert_to_array(self._base[name]), convert_to_array(live)
         if classify_change(*arrays).kind is ChangeKind.NONE:
             return False
         return not (precedes_training and is_accumulated_rounding(*arrays))
 
-    def _has_iterate(self, name: str) -> bool:
-        return find_iterate(get_trained_tensor(self._tensors[name])) is not None
-
     def _compute_result(self, name: str) -> Tensor:
-        """A schedule-free optimizer's mode switch has moved its parameters since the load."""
-        if self._has_iterate(name):
+        """Keep the move of a mode switch since the load."""
+        if name in self._switched_checks:
             return add_change(self._values[name], self._tensors[name], self._base[name], 1).cpu()
         return self._values[name]
 
@@ -227,7 +232,9 @@ class HeldRestore:
     def _write_blocks(self, blocks: set[str], precedes_training: bool) -> None:
         if self._ranks:
             self._ranks.gather_state()
-        if paths := self._run_on_owner(lambda x: x.prepare_restore(blocks, precedes_training)):
+        new_blocks = blocks & self._pending_blocks
+        self._run_on_owner(lambda x: x.verify_blocks(new_blocks, precedes_training))
+        if paths := self._run_on_owner(lambda x: set(x.select_base_values(blocks))):
             tensors = {path: x for path, x in self._model.named_parameters() if path in paths}
             starts = self.values.select_base_values(blocks) if self.values else {}
             for path, tensor in tensors.items():

@@ -16,8 +16,9 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.counts import add_modality_counts, list_explicit_blocks
-from blockfed.torch.arrays import compute_checksum, get_local_values
+from blockfed.torch.arrays import get_local_values
 from blockfed.torch.dp_guard import allow_changes
+from blockfed.torch.edit_check import EditCheck
 from blockfed.torch.examples import Counts, ExampleCounter
 from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.optimizers import find_iterate
@@ -25,8 +26,6 @@ from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import Snapshot, select_tensors
 from blockfed.torch.tensor_file import TensorFile
 from blockfed.torch.weight_copies import copy_tensors
-
-CHECKSUM_SAMPLE_SIZE = 251
 
 logger = logging.getLogger(__name__)
 
@@ -48,8 +47,8 @@ class TrainingLimiter:
         self._file: TensorFile | None = None
         self._snapshot: Snapshot | None = None  # has the copies that are not in the file
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
-        self._checksums: dict[str, list[Tensor]] = {}  # of those blocks, after the last step
-        self._limit_checksums: dict[str, list[Tensor]] = {}  # by block, at its limit
+        self._step_checks: dict[str, EditCheck] = {}  # of those blocks, after the last step
+        self._limit_checks: dict[str, EditCheck] = {}  # by block, at its limit
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
         self._has_warned_without_examples = False
 
@@ -114,11 +113,11 @@ class TrainingLimiter:
 
     def record_limit_checksums(self, blocks: Collection[str]) -> None:
         """Call it after `limit_blocks`, for `release_edited_blocks`."""
-        self._limit_checksums |= {block: self._compute_checksums(block) for block in blocks}
+        self._limit_checks |= {block: self._start_check(block) for block in blocks}
 
     def record_checksums(self) -> None:
         """Call it after each step, for `release_edited_blocks`."""
-        self._checksums = {block: self._compute_checksums(block) for block in self._exceeded_blocks}
+        self._step_checks = {block: self._start_check(block) for block in self._exceeded_blocks}
 
     def release_edited_blocks(self, stepped_paths: Collection[str]) -> None:
         """Keep what the program did after its last step, such as adding noise or an adapter.
@@ -128,9 +127,9 @@ class TrainingLimiter:
         for block in sorted(self._exceeded_blocks):
             if not self._list_paths([block]).isdisjoint(stepped_paths):
                 continue
-            if self._checksums[block] == self._compute_checksums(block):
+            if not self._step_checks[block].has_edit():
                 continue
-            if self._checksums[block] != self._limit_checksums[block]:  # steps were not skipped
+            if not self._step_checks[block].has_same_values(self._limit_checks[block]):
                 raise ConfigurationError(
                     f"block {block!r} changed beyond {self.limited_blocks[block]} and was edited "
                     "after the last finish_step, so nothing is sent; stop training the blocks in "
@@ -186,14 +185,9 @@ class TrainingLimiter:
         )
         return {path for path, parameter in model.named_parameters() if id(parameter) in ids}
 
-    def _compute_checksums(self, block: str) -> list[Tensor]:
-        """A tensor's checksum ignores a permutation, so a strided sample has its own."""
-        checksums = []
-        for tensor in select_tensors(self._session.binding, [block], TensorKind.PARAMETER).values():
-            values = get_local_values(get_trained_tensor(tensor)).reshape(-1)
-            sample = values[:: len(values) // CHECKSUM_SAMPLE_SIZE + 2].contiguous()
-            checksums += [compute_checksum(values), compute_checksum(sample)]
-        return checksums
+    def _start_check(self, block: str) -> EditCheck:
+        tensors = select_tensors(self._session.binding, [block], TensorKind.PARAMETER)
+        return EditCheck(map(get_trained_tensor, tensors.values()))
 
     def _select_tensors(self, blocks: Collection[str]) -> dict[str, Tensor]:
         kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)
