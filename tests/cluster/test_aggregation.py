@@ -205,19 +205,6 @@ def test_optimizer_state_survives_worker_loss_and_pauses_while_the_block_is_held
     np.testing.assert_allclose(actual, build_model()["fusion.bias"] + total_step, atol=1e-5)
 
 
-def test_outlier_that_arrives_before_the_median_exists_is_still_refused(tmp_path):
-    with Federation(tmp_path, replica_count=1) as federation:
-        outlier, *honest = federation.add_clients(4)
-        base = outlier.fetch_version(timeout=TIMEOUT)
-        early = outlier.submit_update(base, add_noise(base, 9, 10), {"fusion": 1}, timeout=TIMEOUT)
-        trained, counts, _ = train_and_submit(honest, ["fusion"])
-        federation.close_round()
-
-        with pytest.raises(UpdateRefusedError, match="norm_outlier"):
-            early.wait(TIMEOUT)
-        assert_is_mean(outlier.fetch_version(timeout=TIMEOUT), "fusion.weight", trained, counts)
-
-
 def test_private_tensor_is_on_no_server(tmp_path):
     with Federation(tmp_path, replica_count=1) as federation:
         (client,) = federation.add_clients(1)

@@ -11,6 +11,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.protocol.rpc import Frame
 from blockfed.protocol.sites import UpdateState
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
+from tests.cluster.test_aggregation import train_and_submit
 from tests.support import edit_grant
 
 FUSION = {"fusion": 5}
@@ -53,7 +54,6 @@ def base(federation):
         pytest.param({}, {"fusion": 2.5}, "invalid_example_count", id="fractional_count"),
         pytest.param({}, {"fusion": 10**30}, "invalid_example_count", id="huge_count"),
         pytest.param({}, {}, "invalid_example_count.*no block", id="no_block"),
-        pytest.param({"fusion.bias": np.full(70, 1e4)}, FUSION, "norm_outlier", id="outlier"),
     ],
 )
 def test_client_update_is_refused(federation, base, changes, counts, expected_message):
@@ -64,7 +64,24 @@ def test_client_update_is_refused(federation, base, changes, counts, expected_me
         with pytest.raises(UpdateRefusedError, match=expected_message):
             client.submit_update(base, tensors, counts, timeout=TIMEOUT)
 
-    assert {path.name for path in (client.directory / "outbox").iterdir()} <= {"spare"}
+    assert {path.name for path in (client.directory / "outbox").iterdir()} <= {"spare", ".lock"}
+
+
+def test_outlier_is_refused_and_leaves_the_mean_of_the_other_updates(federation):
+    client, *other_clients = federation.add_clients(4)
+    for _ in range(2):  # the first round's updates set the second's limits
+        federation.close_round()
+        trained, counts, _ = train_and_submit(other_clients, ["fusion"])
+    base = client.fetch_version(timeout=TIMEOUT)
+    tensors = add_noise(base, 7) | {"fusion.bias": np.full(70, 1e4)}
+
+    for _ in range(2):  # a retry gets the same outcome
+        with pytest.raises(UpdateRefusedError, match="norm_outlier"):
+            client.submit_update(base, tensors, FUSION, timeout=TIMEOUT)
+
+    assert {path.name for path in (client.directory / "outbox").iterdir()} <= {"spare", ".lock"}
+    federation.close_round()
+    assert_is_mean(client.fetch_version(timeout=TIMEOUT), "fusion.weight", trained, counts)
 
 
 def test_unknown_base_takes_precedence_and_a_refusal_does_not_use_up_the_base(federation):

@@ -6,7 +6,7 @@ import sys
 import pytest
 from safetensors.numpy import save_file
 
-from blockfed import Client, UpdateRefusedError
+from blockfed import Client
 from tests.cluster.federation import TIMEOUT, Federation, add_noise, assert_is_mean
 from tests.support import build_command, wait_until
 
@@ -103,26 +103,6 @@ def test_file_command_that_times_out_leaves_its_update(federation, tmp_path):
     federation.close_round()
 
     assert cluster.operator.get_status(TIMEOUT).blocks["fusion"].last_round.contributor_count == 1
-
-
-def test_exited_update_survives_the_refusal_of_an_accepted_outlier(tmp_path):
-    with Federation(tmp_path, replica_count=1, worker_count=2, partitionable=False) as federation:
-        faulty_client, *clients = federation.add_clients(4)
-        base = faulty_client.fetch_version(timeout=TIMEOUT)
-        outlier = faulty_client.submit_update(
-            base, add_noise(base, 9, scale=1000), {"fusion": 1}, timeout=TIMEOUT
-        )
-        trained_sets = [add_noise(base, seed) for seed in range(len(clients))]
-        for client, trained in zip(clients, trained_sets, strict=True):
-            with client:
-                own_base = client.fetch_version(timeout=TIMEOUT)
-                client.submit_update(own_base, trained, {"fusion": 1}, timeout=TIMEOUT)
-
-        version = faulty_client.fetch_version(federation.close_round(), timeout=TIMEOUT)
-
-        with pytest.raises(UpdateRefusedError, match="norm_outlier"):
-            outlier.wait(TIMEOUT)
-        assert_is_mean(version, "fusion.weight", trained_sets)
 
 
 def test_connected_site_writes_nothing_to_the_workers_disks(federation):

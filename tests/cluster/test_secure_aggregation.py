@@ -394,9 +394,11 @@ def test_ledger_has_the_weights_that_the_sites_applied(masked):
 
 def test_guard_refuses_a_declared_norm_and_a_count_that_it_cannot_limit(unshared_federation):
     masked = unshared_federation
-    base = masked.fetch_version()
-    for index in range(1, SITE_COUNT):
-        masked.submit_update(index, 10, add_noise(base, index, scale=1e-5))
+    for _ in range(2):  # the first round's updates set the second's limits
+        masked.close_round()
+        base = masked.fetch_version()
+        for index in range(1, SITE_COUNT):
+            masked.submit_update(index, 10, add_noise(base, index, scale=1e-5))
 
     with pytest.raises(UpdateRefusedError, match="norm_outlier"):
         masked.submit_update(0, 10, add_noise(base, 0, scale=0.03))

@@ -1,6 +1,6 @@
-"""Runs the guard over many rounds, with and without the correction for drift.
+"""Runs the guard over many rounds.
 
-`python -m tests.coordinator.norm_histories COUNT` compares both on random histories.
+`python -m tests.coordinator.norm_histories FIRST_SEED COUNT` counts its errors on random histories.
 """
 
 import math
@@ -8,10 +8,8 @@ import random
 import sys
 from collections import Counter
 
-from blockfed.model.config import RoundConfig
-from blockfed.model.ledger import BlockHealth, Ledger
-from blockfed.server.coordinator.sample_expiry import expire_samples
-from tests.coordinator.test_guard import BLOCK, create_sites, create_update, run_round
+from blockfed.model.ledger import Ledger
+from tests.coordinator.test_guard import HELD, create_sites, create_update, run_round
 
 FAULT_FACTOR = 1000
 SCHEDULES = {
@@ -25,36 +23,23 @@ SCHEDULES = {
 
 
 class GuardedBlock:
-    """One block's ledger. Each round has a new guard, as after a failover."""
+    """One block's ledger."""
 
-    def __init__(self, site_count, min_contributors=3, has_drift=True):
+    def __init__(self, site_count, min_contributors=3):
         self.sites = create_sites(map(str, range(site_count)))
-        self.ledger, self.number = Ledger(), 0
-        self.min_contributors, self.has_drift = min_contributors, has_drift
+        self.ledger, self.min_contributors = Ledger(), min_contributors
 
     def commit_round(self, norms, **update_fields):
-        """Return the refused sites. `norms` is a list or a dictionary, by the sites' indexes."""
+        """Return `run_round`'s results. They and `norms`, a list or a dictionary, are by index."""
         norms = norms if isinstance(norms, dict) else dict(enumerate(norms))
         updates = [create_update(str(i), norm=norm, **update_fields) for i, norm in norms.items()]
-        parent, count = self.ledger, self.min_contributors
-        refusals, ledger = run_round(updates, self.sites, parent, 3, min_contributors=count)
-        accepted = tuple(update for update in updates if update.site not in refusals)
-        ledger = ledger.replace(
-            updates=accepted,
-            blocks={BLOCK.name: BlockHealth()},
-            last_counted_bases=parent.last_counted_bases | {u.site: self.number for u in accepted},
+        results, self.ledger = run_round(
+            updates, self.sites, self.ledger, min_contributors=self.min_contributors
         )
-        reporters = {BLOCK.name: {update.site for update in updates}}
-        ledger = expire_samples(
-            ledger, parent, reporters, self.number, RoundConfig(), lambda _: count
-        )
-        self.ledger = ledger if self.has_drift else ledger.replace(norm_drifts={})
-        self.number += 1
-        return set(map(int, refusals))
+        return {int(site): result for site, result in results.items()}
 
-    def commit_idle_rounds(self, round_count):
-        for _ in range(round_count):
-            self.commit_round([])
+    def commit_rounds(self, norms, round_count):
+        return [self.commit_round(norms) for _ in range(round_count)]
 
 
 def generate_participation(generator, site_count, round_count):
@@ -78,11 +63,10 @@ def generate_participation(generator, site_count, round_count):
     return [[s for s in sites if i < 2 or is_reporting(s, i)] for i in range(round_count)]
 
 
-def compare_rules(seed, round_count=100):
-    """Count the wrong verdicts of both rules, by schedule, kind and the rules that gave them."""
+def count_errors(seed, round_count=100):
     generator = random.Random(seed)
     site_count, min_contributors = generator.randint(4, 14), generator.randint(1, 3)
-    blocks = [GuardedBlock(site_count, min_contributors, has_drift) for has_drift in (False, True)]
+    block = GuardedBlock(site_count, min_contributors)
     schedule = generator.choice(sorted(SCHEDULES))
     scales = [generator.lognormvariate(0, 0.7) for _ in range(site_count)]
     # Some sites keep their learning rate. Faults are single, or last and are shared by some sites.
@@ -101,16 +85,24 @@ def compare_rules(seed, round_count=100):
             * (FAULT_FACTOR if site in faults else 1)
             for site in sites
         }
-        refusals = [block.commit_round(norms) for block in blocks]
-        for site in sites:
-            errors = tuple((site in refused) != (site in faults) for refused in refusals)
-            counts[schedule, "fault" if site in faults else "honest", errors] += 1
+        results = block.commit_round(norms)
+        refused = {site for site, result in results.items() if result != HELD}
+        accepted = set(sites) - refused
+        counts["honest updates"] += len(set(sites) - faults)
+        counts["faulty updates"] += len(faults.intersection(sites))
+        counts["honest updates refused"] += len(refused - faults)
+        counts[f"honest updates refused, {schedule}"] += len(refused - faults)
+        if HELD in results.values():
+            counts["honest contributions held"] += len(accepted - faults)
+        elif len(accepted) >= min_contributors and accepted & faults:
+            counts["versions with a fault"] += 1
+            is_minority = 2 * len(faults.intersection(sites)) < len(sites)
+            counts["versions with a fault of a minority"] += is_minority
     return counts
 
 
 if __name__ == "__main__":
-    totals = sum(map(compare_rules, range(int(sys.argv[1]))), Counter())
-    print("schedule, updates: right with both, wrong with both, corrected, newly wrong")
-    for key in sorted({key[:2] for key in totals}):
-        outcomes = [(False, False), (True, True), (True, False), (False, True)]
-        print(*key, *(totals[*key, errors] for errors in outcomes))
+    first_seed, seed_count = map(int, sys.argv[1:])
+    totals = sum(map(count_errors, range(first_seed, first_seed + seed_count)), Counter())
+    for name, total in sorted(totals.items()):
+        print(f"{name}: {total}")

@@ -1,4 +1,4 @@
-"""The guard's decisions, for updates that arrive one at a time."""
+"""The guard's decisions, in a block's first round and against the previous round's samples."""
 
 import random
 
@@ -6,14 +6,21 @@ import pytest
 
 from blockfed.model.config import BlockConfig, RoundConfig, Settings
 from blockfed.model.layout import Layout
-from blockfed.model.ledger import AcceptedUpdate, Ledger, Quantity
+from blockfed.model.ledger import AcceptedUpdate, HoldReason, Ledger
+from blockfed.model.manifest import BlockEntry
 from blockfed.model.schema import Schema
+from blockfed.model.version import VersionRecord
 from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.sites import Refusal, SequenceId
 from blockfed.server.coordinator.guard import Guard
+from blockfed.server.coordinator.round import OpenRound
+from blockfed.server.coordinator.seal import seal_round
+from blockfed.server.coordinator.state import BatchRecord
 
 BLOCK = BlockConfig(name="encoder", tensors=("*",), modalities=("xray",))
 LAYOUT = Layout(Schema(chunk_bytes=4096, blocks=(BLOCK,), tensors={}))
 COUNT, NORM = "invalid_example_count", "norm_outlier"
+HELD = HoldReason.OUTLIER
 
 
 def create_sites(names, modalities=("xray",)):
@@ -38,41 +45,33 @@ def create_updates(site_count, prefix="site", **fields):
     return [create_update(f"{prefix}-{index}", **fields) for index in range(site_count)]
 
 
-def run_round(updates, sites=None, parent=None, feature_level=2, **round_config):
-    """Return the refusal reason or limited count of each affected site, and the round's ledger."""
+def run_round(updates, sites=None, parent=None, **round_config):
+    """Return each affected site's refusal reason, limited count or `HELD`, and the ledger."""
     settings = Settings(rounds=RoundConfig(**round_config))
-    guard, accepted, refusals = Guard(LAYOUT, parent or Ledger()), {}, {}
-    guard.set_sites(sites or create_sites(update.site for update in updates))
-
-    def judge_update(update):
-        verdicts = guard.judge_updates({update.site: update}, settings, feature_level)
-        refusals.update(verdicts.refusals)
-        if not verdicts.refusals:
-            accepted[update.site] = verdicts.limited_updates.get(update.site, update)
-
-    def review_updates(is_closing):
-        verdicts = guard.review_updates(accepted, settings, feature_level, is_closing=is_closing)
-        refusals.update(verdicts.refusals)
-        guard.round_resetting_sites |= verdicts.sites
-        for update in map(accepted.pop, verdicts.sites):
-            if update.site not in refusals:
-                judge_update(update.replace(limited_counts={}))  # as it is resent
-
-    for update in updates:
-        guard.add_update(update)
-        review_updates(False)
-        judge_update(update)
-    review_updates(True)
-    samples = {quantity: guard.get_samples(quantity) for quantity in Quantity}
-    ledger = Ledger(latest_norms=samples.pop(Quantity.NORM), latest_samples=samples)
-    reasons = {site: refusal.reason for site, refusal in refusals.items()}
-    reasons |= {s: count for s, u in accepted.items() for count in u.limited_counts.values()}
-    return reasons, Ledger.decode(ledger.encode())
+    entries = {BLOCK.name: BlockEntry(revision=0, contributor_count=0, chunks=())}
+    record = VersionRecord.build(None, "0" * 64, entries, parent or Ledger(), 0)
+    open_round = OpenRound(LAYOUT, record)
+    verdicts = {update.site: open_round.guard.judge_update(update, settings) for update in updates}
+    results = {site: v.reason for site, v in verdicts.items() if isinstance(v, Refusal)}
+    batch = BatchRecord(
+        batch_id=SequenceId(1, 1),
+        updates=[verdict for site, verdict in verdicts.items() if site not in results],
+        refused_updates=[update for update in updates if update.site in results],
+    )
+    open_round.append_batch(batch)
+    _, ledger = seal_round(open_round, settings, sites or create_sites(verdicts)).build_version([])
+    health = ledger.blocks[BLOCK.name]
+    results |= {u.site: count for u in ledger.updates for count in u.limited_counts.values()}
+    return results | dict.fromkeys(health.outlier_sites, health.hold_reason), ledger
 
 
-@pytest.mark.parametrize("index", [0, 1, 2, 12])
+def run_two_rounds(updates, **round_config):
+    """Return the results of a block's first round and of an identical second one."""
+    first_results, ledger = run_round(updates, **round_config)
+    return first_results, run_round(updates, parent=ledger, **round_config)[0]
+
+
 @pytest.mark.parametrize("other_count", [2, 12])
-@pytest.mark.parametrize("offline_count", [0, 100])
 @pytest.mark.parametrize(
     ("fields", "reason"),
     [
@@ -82,58 +81,80 @@ def run_round(updates, sites=None, parent=None, feature_level=2, **round_config)
         ({"buffer_norm": 1000}, NORM),
     ],
 )
-def test_fault_is_refused_in_any_order_and_round(fields, reason, offline_count, other_count, index):
-    updates = create_updates(other_count)
-    updates.insert(index, create_update("faulty", **fields))
-    sites = create_sites(u.site for u in updates + create_updates(offline_count, "offline"))
+def test_fault_holds_a_first_round_and_is_refused_in_any_later_one(fields, reason, other_count):
+    others = create_updates(other_count)
+    updates = [create_update("faulty", **fields), *others]
+    _, honest_ledger = run_round([create_update("faulty"), *others])
 
-    first_reasons, ledger = run_round(updates, sites)
+    assert run_two_rounds(updates) == ({"faulty": HELD}, {"faulty": reason})
+    assert run_round(updates, parent=honest_ledger)[0] == {"faulty": reason}
 
-    assert first_reasons == run_round(updates, sites, ledger)[0] == {"faulty": reason}
 
-
-@pytest.mark.parametrize("index", [0, 1, 2, 12])
 @pytest.mark.parametrize("other_count", [2, 12])
-@pytest.mark.parametrize("offline_count", [0, 100])
-def test_count_just_below_a_refusal_is_limited(offline_count, other_count, index):
-    updates = create_updates(other_count)
-    updates.insert(index, create_update("large", 10**6))
-    sites = create_sites(u.site for u in updates + create_updates(offline_count, "offline"))
+def test_count_just_below_a_refusal_is_limited(other_count):
+    updates = [*create_updates(other_count), create_update("large", 10**6)]
 
-    first_limits, ledger = run_round(updates, sites)
-
-    assert first_limits == run_round(updates, sites, ledger)[0] == {"large": 4000 * other_count}
+    assert run_two_rounds(updates) == ({"large": HELD}, {"large": 4000 * other_count})
 
 
-@pytest.mark.parametrize("fields", [{"count": 10**7}, {"norm": 1000}, {"buffer_norm": 1000}])
-@pytest.mark.parametrize("is_first", [False, True])
-def test_two_sites_judge_each_other_if_their_block_can_advance(fields, is_first):
-    updates = [create_update("honest"), create_update("faulty", **fields)][:: -1 if is_first else 1]
-    sites = create_sites(["honest", "faulty", "offline"])
+@pytest.mark.parametrize(
+    ("fields", "reason"),
+    [({"count": 10**7}, COUNT), ({"norm": 1000}, NORM), ({"buffer_norm": 1000}, NORM)],
+)
+def test_two_sites_judge_each_other_if_their_block_can_advance(fields, reason):
+    updates = [create_update("honest"), create_update("faulty", **fields)]
 
-    assert run_round(updates, sites, min_contributors=1)[0].keys() == {"faulty"}
-    assert not run_round(updates, sites, min_contributors=3)[0]
+    assert run_two_rounds(updates, min_contributors=1) == ({"faulty": HELD}, {"faulty": reason})
+    assert run_two_rounds(updates, min_contributors=3) == ({}, {})
 
 
 @pytest.mark.parametrize("other_count", [2, 12])
 def test_two_inflated_counts_do_not_excuse_each_other(other_count):
     updates = create_updates(2, "inflated", count=10**7) + create_updates(other_count)
+    sites = ["inflated-0", "inflated-1"]
 
-    assert run_round(updates)[0].keys() == {"inflated-0", "inflated-1"}
-    assert sum(run_round(updates)[0].values()) <= 4 * 1000 * other_count
+    first_results, limits = run_two_rounds(updates)
+
+    assert first_results == dict.fromkeys(sites, HELD)
+    assert limits == dict.fromkeys(sites, 2000 * other_count)
 
 
-@pytest.mark.parametrize("index", [0, 1, 3])
-@pytest.mark.parametrize("offline_count", [0, 100])
-def test_large_site_is_limited_to_80_percent_in_any_order_and_round(index, offline_count):
-    updates = create_updates(3, count=150)
-    updates.insert(index, create_update("large", 60_000))
-    sites = create_sites(u.site for u in updates + create_updates(offline_count, "offline"))
+def test_new_large_site_is_limited_to_80_percent():
+    _, ledger = run_round(create_updates(3, count=150))
 
-    first_limits, ledger = run_round(updates, sites)
+    assert run_round([create_update("large", 60_000)], parent=ledger)[0] == {"large": 4 * 450}
 
-    assert first_limits == run_round(updates, sites, ledger)[0] == {"large": 4 * 450}
-    assert run_round(updates, sites, feature_level=1)[0] == {"large": COUNT}
+
+def test_limited_count_is_positive_if_every_other_count_is_excessive_too():
+    _, ledger = run_round([create_update("a", 100), create_update("b", 10**9)], min_contributors=2)
+
+    results, _ = run_round([create_update("a", 10**6)], parent=ledger, min_contributors=2)
+
+    assert results == {"a": 4 * 100 // 2}
+
+
+def test_count_within_the_limit_holds_no_block_when_the_other_counts_fall():
+    large = create_update("large", 10**5)
+    _, ledger = run_round([large, *create_updates(3)])
+
+    assert run_round([large, *create_updates(3, count=10)], parent=ledger)[0] == {}
+
+
+@pytest.mark.parametrize("quantity", ["norm", "buffer_norm"])
+@pytest.mark.parametrize(("ratio", "expected"), [(300, {}), (300.01, {"large": HELD})])
+def test_norm_holds_a_block_above_300_medians_of_its_round(quantity, ratio, expected):
+    updates = [*create_updates(3), create_update("large", **{quantity: ratio})]
+    _, ledger = run_round(create_updates(3, **{quantity: 10}))
+
+    assert run_round(updates)[0] == run_round(updates, parent=ledger)[0] == expected
+
+
+def test_changed_settings_apply_to_the_next_verdict():
+    guard, update = Guard(LAYOUT, run_round(create_updates(3))[1]), create_update("a", norm=90)
+
+    assert guard.judge_update(update, Settings()) == update
+    strict_settings = Settings(rounds=RoundConfig(max_norm_ratio=10))
+    assert guard.judge_update(update, strict_settings).reason == NORM
 
 
 @pytest.mark.parametrize(
@@ -154,7 +175,7 @@ def test_large_site_is_limited_to_80_percent_in_any_order_and_round(index, offli
 def test_each_documented_boundary_is_exact(other_count, fields, expected):
     updates = [*create_updates(other_count), create_update("large", **fields)]
 
-    assert run_round(updates)[0] == ({} if expected is None else {"large": expected})
+    assert run_two_rounds(updates)[1] == ({} if expected is None else {"large": expected})
 
 
 @pytest.mark.parametrize("step_count", [300, 100_000])
@@ -162,7 +183,7 @@ def test_sites_that_exit_after_one_step_get_no_site_refused(step_count):
     updates = create_updates(2, count=16, step_count=1)
     updates.append(create_update("third", 16 * step_count, norm=3000, step_count=step_count))
 
-    assert run_round(updates)[0] == run_round(updates[::-1])[0] == {"third": 4 * 32}
+    assert run_two_rounds(updates) == ({"third": HELD}, {"third": 4 * 32})
 
 
 @pytest.mark.parametrize(("small_norm", "large_norm"), [(1, 0), (0, 1), (0, 0)])
@@ -177,23 +198,13 @@ def test_count_below_90_percent_has_its_full_weight_beside_zero_deltas(small_nor
 
 
 @pytest.mark.parametrize("fields", [{"count": 10**9}, {"norm": 10**6}, {"buffer_norm": 10**6}])
-@pytest.mark.parametrize("feature_level", [1, 2])
-def test_refusal_does_not_depend_on_the_values_of_other_sites(fields, feature_level):
+def test_refusal_does_not_depend_on_the_values_of_other_sites(fields):
     def get_refusal(value):
         updates = create_updates(3, count=value, norm=value, buffer_norm=value)
-        updates.append(create_update("faulty", **fields))
-        guard = Guard(LAYOUT, Ledger())
-        guard.set_sites(create_sites(update.site for update in updates))
-        for update in updates:
-            guard.add_update(update)
-        verdicts = guard.judge_updates({"faulty": updates[-1]}, Settings(), feature_level)
-        return verdicts.refusals["faulty"]
+        guard = Guard(LAYOUT, run_round(updates)[1])
+        return guard.judge_update(create_update("faulty", **fields), Settings()).detail
 
     assert get_refusal(137) == get_refusal(211)
-
-
-def test_update_without_a_limit_has_the_encoding_of_feature_level_1():
-    assert b"limited_counts" not in create_update("site").encode()
 
 
 @pytest.mark.parametrize("site_count", [3, 14, 400])
@@ -228,8 +239,8 @@ def test_norm_limit_follows_credible_counts_only(count, step_count, norm, is_ref
     large_update = create_update("large", count, norm, step_count=step_count)
 
     expected = {"large": COUNT if count == 10**9 else NORM} if is_refused else {}
-    assert run_round([*updates, large_update])[0] == expected
-    assert run_round([large_update, *updates])[0] == expected
+    assert run_two_rounds([*updates, large_update])[1] == expected
+    assert run_round([large_update], parent=run_round(updates)[1])[0] == expected
 
 
 @pytest.mark.parametrize("is_revoked", [False, True])
@@ -240,7 +251,8 @@ def test_sites_that_left_the_block_leave_its_medians(is_revoked):
     if not is_revoked:
         sites |= create_sites((update.site for update in old_updates), modalities=())
 
-    reasons, ledger = run_round(updates, sites, run_round(old_updates)[1])
+    _, ledger = run_round([], sites, run_round(old_updates)[1])
+    reasons, ledger = run_round(updates, sites, ledger)
 
     assert not reasons
     assert ledger.latest_norms[BLOCK.name].keys() == {update.site for update in updates}
@@ -248,57 +260,25 @@ def test_sites_that_left_the_block_leave_its_medians(is_revoked):
 
 def test_zero_norms_do_not_turn_the_guard_off():
     updates = [*create_updates(5, "frozen", norm=0), *create_updates(2)]
+    updates.append(create_update("faulty", norm=1000))
 
-    assert run_round([*updates, create_update("faulty", norm=1000)])[0] == {"faulty": NORM}
+    assert run_two_rounds(updates) == ({"faulty": HELD}, {"faulty": NORM})
 
 
 def test_sites_that_send_only_buffers_do_not_excuse_an_inflated_count():
     frozen_updates = [update.replace(norms={}) for update in create_updates(300, "frozen")]
     updates = [*frozen_updates, *create_updates(2), create_update("inflated", 10**6)]
 
-    assert run_round(updates)[0] == {"inflated": 4 * 2000}
+    assert run_two_rounds(updates) == ({"inflated": HELD}, {"inflated": 4 * 2000})
 
 
 def test_infinite_ratios_turn_the_guard_off():
     updates = [*create_updates(3), create_update("large", 10**12, 1e9, 1e9)]
 
-    assert not run_round(updates, max_norm_ratio="inf", max_count_ratio="inf")[0]
+    assert run_two_rounds(updates, max_norm_ratio="inf", max_count_ratio="inf") == ({}, {})
 
 
-@pytest.mark.parametrize("seed", range(20))
-def test_incremental_review_equals_a_review_of_every_update(seed):
-    generator, settings = random.Random(seed), Settings()
-    updates = [  # the medians fall, so that earlier updates become outliers
-        create_update(
-            f"site-{index}",
-            **{
-                name: 1 + int(10 ** (generator.uniform(7, 8) - index / generator.uniform(3, 6)))
-                for name in generator.sample(["count", "norm", "buffer_norm"], 2 + seed % 2)
-            },
-        )
-        for index in range(30)
-    ]
-
-    def review_updates(guard, accepted):
-        by_site = {update.site: update for update in accepted}
-        return guard.review_updates(by_site, settings, 2, is_closing=False)
-
-    def build_guard(accepted):
-        guard = Guard(LAYOUT, Ledger())
-        guard.set_sites(create_sites(update.site for update in updates))
-        for update in accepted:
-            guard.add_update(update)
-        return guard
-
-    guard = build_guard([])
-    for count, update in enumerate(updates, 1):
-        guard.add_update(update)
-        verdicts = review_updates(guard, updates[:count])
-        assert verdicts == review_updates(build_guard(updates[:count]), updates[:count])
-    assert verdicts.sites
-
-
-def test_update_is_reviewed_if_zero_deltas_had_removed_the_median():
+def test_zero_deltas_of_the_open_round_do_not_remove_the_limit():
     sites = create_sites("abcdef")
     _, ledger = run_round([create_update(name) for name in "abc"], sites)
     updates = [
@@ -309,120 +289,29 @@ def test_update_is_reviewed_if_zero_deltas_had_removed_the_median():
 
 
 @pytest.mark.parametrize("new_site_count", [1, 7])
-def test_norms_are_reviewed_if_many_sites_are_new_to_the_block(new_site_count):
+def test_faulty_majority_holds_the_block_once_new_sites_outnumber_it(new_site_count):
     updates = [*create_updates(2, "faulty", norm=1000), *create_updates(1 + new_site_count)]
-    _, ledger = run_round(updates[:3])
 
+    results, ledger = run_round(updates, parent=run_round(updates[:3])[1])
+
+    assert results == {"faulty-0": HELD, "faulty-1": HELD}
     assert run_round(updates, parent=ledger)[0] == {"faulty-0": NORM, "faulty-1": NORM}
 
 
-def test_accepted_update_is_reviewed_after_its_site_has_lost_the_modality():
-    guard, sites, settings = Guard(LAYOUT, Ledger()), create_sites("abcd"), Settings()
-    updates = {name: create_update(name, norm=1e5 if name == "a" else 1) for name in sites}
-    guard.set_sites(sites)
-    guard.add_update(updates["a"])
+def test_accepted_fault_holds_the_block_after_its_site_has_lost_the_modality():
+    sites = create_sites("bcd") | create_sites("a", modalities=())
+    updates = [create_update(name, norm=1e5 if name == "a" else 1) for name in sites]
 
-    guard.set_sites(sites | create_sites("a", modalities=()))
-    for name in "bcd":
-        guard.add_update(updates[name])
-
-    assert guard.review_updates(updates, settings, 2, is_closing=True).sites == {"a"}
+    assert run_round(updates, sites)[0] == {"a": HELD}
 
 
 @pytest.mark.parametrize(
-    ("first_fields", "second_fields"),
-    [
-        (
-            [{"count": 30_000}, {"count": 100}],
-            [{"count": n} for n in (30_000, 100, 30_000, 30_000)],
-        ),
-        ([{"norm": 1e-3}] * 2, [{"norm": 1}] * 4),
-    ],
-    ids=["count", "norm"],
+    ("weight", "expected"), [(4096, ({}, {})), (10**9, ({"large": HELD}, {"large": COUNT}))]
 )
-def test_one_of_two_earlier_reporters_is_judged_by_the_median_of_the_round(
-    first_fields, second_fields
-):
-    sites, ledger = create_sites("abcd"), None
-    for round_fields in (first_fields, second_fields):
-        updates = {s: create_update(s, **f) for s, f in zip(sites, round_fields, strict=False)}
-        ordered_updates = [updates[site] for site in "acdb" if site in updates]
-        verdicts, ledger = run_round(ordered_updates, sites, ledger, 3, min_contributors=2)
+def test_masked_count_is_judged_by_its_applied_weight(weight, expected):
+    large = create_update("large", 10**9).replace(applied_weights={BLOCK.name: weight})
 
-    assert verdicts == {}
-
-
-def test_large_site_of_a_pair_is_limited_on_arrival_although_a_third_site_is_enrolled():
-    sites, updates = create_sites("abc"), [create_update("a", 30_000), create_update("b", 100)]
-    limits, ledger = run_round(updates, sites, min_contributors=2)
-    guard = Guard(LAYOUT, ledger)
-    guard.set_sites(sites)
-    guard.add_update(updates[0])
-
-    verdicts = guard.judge_updates(
-        {"a": updates[0]}, Settings(rounds=RoundConfig(min_contributors=2)), 3
-    )
-
-    assert verdicts.limited_updates["a"].limited_counts == {BLOCK.name: limits["a"]}
-
-
-@pytest.mark.parametrize("has_failover", [False, True])
-@pytest.mark.parametrize(
-    ("later_counts", "is_voided", "expected_limits"),
-    [
-        ({}, False, {"a": 400}),
-        ({"b": 120}, False, {"a": 400}),
-        ({"b": 20}, True, {"a": 80}),
-        ({"b": 20_000}, True, {}),
-        ({"b": 100, "c": 100}, True, {"a": 800}),
-        ({"b": 100, "c": 30_000}, True, {}),
-    ],
-)
-def test_provisional_limit_voids_the_round_only_if_later_reports_change_it(
-    later_counts, is_voided, expected_limits, has_failover
-):
-    sites, large = create_sites("abc"), create_update("a", 30_000)
-    settings = Settings(rounds=RoundConfig(min_contributors=2))
-    _, ledger = run_round([large, create_update("b", 100)], sites, min_contributors=2)
-    later_updates = [create_update(site, count) for site, count in later_counts.items()]
-    guard = Guard(LAYOUT, ledger)
-    guard.set_sites(sites)
-    guard.add_update(large)
-    accepted = guard.judge_updates({"a": large}, settings, 3).limited_updates
-    accepted |= {update.site: update for update in later_updates}
-    if has_failover:
-        guard = Guard(LAYOUT, ledger)
-        guard.set_sites(sites)
-    for update in accepted.values():
-        guard.add_update(update)
-
-    verdicts = guard.review_updates(accepted, settings, 3, is_closing=True)
-
-    assert verdicts.sites == ({"a"} if is_voided else set())
-    limits, _ = run_round([large, *later_updates], sites, ledger, 3, min_contributors=2)
-    assert limits == expected_limits
-
-
-@pytest.mark.parametrize(
-    ("fields", "feature_level"),
-    [
-        ({"example_counts": {BLOCK.name: 10**9}}, 3),
-        ({"applied_weights": {BLOCK.name: 30_000}}, 3),
-        ({}, 2),
-    ],
-    ids=["implausible", "masked", "feature_level"],
-)
-def test_count_that_cannot_be_limited_gets_no_verdict_before_a_third_site_reports(
-    fields, feature_level
-):
-    sites, large = create_sites("abc"), create_update("a", 30_000)
-    _, ledger = run_round([large, create_update("b", 100)], sites, min_contributors=2)
-    guard, update = Guard(LAYOUT, ledger), large.replace(**fields)
-    guard.set_sites(sites)
-    guard.add_update(update)
-    settings = Settings(rounds=RoundConfig(min_contributors=2))
-
-    assert guard.judge_updates({"a": update}, settings, feature_level).sites == set()
+    assert run_two_rounds([*create_updates(3), large]) == expected
 
 
 @pytest.mark.parametrize(
@@ -432,7 +321,9 @@ def test_count_that_cannot_be_limited_gets_no_verdict_before_a_third_site_report
 def test_count_limit_has_the_true_median_unless_half_of_the_counts_are_outliers(
     counts, limited_sites
 ):
-    assert run_round(list(map(create_update, "abcd", counts)))[0].keys() == limited_sites
+    holds, limits = run_two_rounds(list(map(create_update, "abcd", counts)))
+
+    assert holds.keys() == limits.keys() == limited_sites
 
 
 @pytest.mark.xfail(strict=True, reason="the allowance for 30 times the steps exceeds the fault")
@@ -442,16 +333,14 @@ def test_fault_of_a_site_with_many_steps_is_refused():
         create_update("faulty", norm=1000, step_count=300),
     ]
 
-    assert run_round(updates)[0] == {"faulty": NORM}
+    assert run_two_rounds(updates)[1] == {"faulty": NORM}
 
 
-@pytest.mark.parametrize("index", [0, 1, 3, 6])
 @pytest.mark.parametrize("other_count", [2, 6, 12])
-def test_two_sites_that_count_tokens_are_refused(index, other_count):
-    updates = create_updates(other_count)
-    updates[index:index] = create_updates(2, "faulty", count=10**9)
+def test_two_sites_that_count_tokens_are_refused(other_count):
+    updates = create_updates(other_count) + create_updates(2, "faulty", count=10**9)
 
-    assert run_round(updates)[0] == {"faulty-0": COUNT, "faulty-1": COUNT}
+    assert run_two_rounds(updates)[1] == {"faulty-0": COUNT, "faulty-1": COUNT}
 
 
 @pytest.mark.parametrize(
@@ -477,11 +366,11 @@ def test_two_large_sites_beside_very_small_ones_are_only_limited(small_fields, l
 def test_two_sites_with_a_5000_fold_count_are_refused():
     updates = create_updates(6) + create_updates(2, "faulty", count=5_000_000)
 
-    assert run_round(updates)[0] == {"faulty-0": COUNT, "faulty-1": COUNT}
+    assert run_two_rounds(updates)[1] == {"faulty-0": COUNT, "faulty-1": COUNT}
 
 
 @pytest.mark.xfail(strict=True, reason="no server can lower a masked update's weight")
 def test_large_honest_masked_update_is_not_refused():
     large = create_update("large", 300_000).replace(applied_weights={BLOCK.name: 300_000})
 
-    assert run_round([*create_updates(3), large])[0].get("large") != COUNT
+    assert run_two_rounds([*create_updates(3), large])[1].get("large") != COUNT

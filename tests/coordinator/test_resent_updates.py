@@ -1,128 +1,68 @@
 """The guard's verdicts on an update that was accepted, voided and resent."""
 
+from unittest import mock
+
 import pytest
 
-from blockfed.model.config import RoundConfig, Settings
-from blockfed.model.ledger import Ledger
+from blockfed.model.config import Settings
+from blockfed.server.coordinator import batch
 from blockfed.server.coordinator.acceptances import Acceptance
 from blockfed.server.coordinator.guard import Guard
-from tests.coordinator.test_guard import (
-    BLOCK,
-    COUNT,
-    LAYOUT,
-    NORM,
-    create_sites,
-    create_update,
-    create_updates,
-    run_round,
-)
-
-SITES = create_sites(["large", *(update.site for update in create_updates(8))])
+from tests.coordinator.test_guard import BLOCK, LAYOUT, create_update, create_updates, run_round
 
 
-def create_guard(parent):
-    guard = Guard(LAYOUT, parent)
-    guard.set_sites(SITES)
-    return guard
+def create_guard(**fields):
+    return Guard(LAYOUT, run_round(create_updates(3, **fields))[1])
 
 
-def create_parent(other_count=3, **fields):
-    updates = [create_update("large", **fields), *create_updates(other_count, **fields)]
-    return run_round(updates, SITES)[1]
-
-
-def judge_update(guard, update, acceptance=None, feature_level=3, **round_config):
-    """Return the refusal's reason, or else the update as it is accepted."""
-    guard.add_update(update)
-    verdicts = guard.judge_updates(
-        {update.site: update},
-        Settings(rounds=RoundConfig(**round_config)),
-        feature_level,
-        {update.site: acceptance} if acceptance else {},
-    )
-    if refusal := verdicts.refusals.get(update.site):
-        return refusal.reason
-    return verdicts.limited_updates.get(update.site, update)
-
-
-def accept_and_void(guard, update, later_updates=(), feature_level=3):
-    accepted = judge_update(guard, update, feature_level=feature_level)
-    for later_update in later_updates:
-        guard.add_update(later_update)
+def create_acceptance(update):
     acceptance = Acceptance(
-        update=accepted,
-        credential_id="",
-        round_number=1,
-        weight_capacity=None,
-        checksum=1,
-        unsettled_mask=guard.format_unsettled_mask(accepted),
+        update=update, credential_id="", round_number=1, weight_capacity=None, checksum=1
     )
     return Acceptance.decode(acceptance.encode())
 
 
-@pytest.mark.parametrize("is_next_round", [False, True])
+def validate_update(guard, update, acceptance=None):
+    """Return the refusal, or else the update as it is accepted."""
+    store = mock.Mock(round=mock.Mock(is_sealed=False, guard=guard))
+    store.state.settings, store.find_acceptance.return_value = Settings(), acceptance
+    uploads = {mock.Mock(site=update.site): mock.Mock(checksum=1)}
+    with mock.patch.object(batch, "_measure_uploads", return_value=({update.site: update}, {})):
+        updates, faults = batch.validate_uploads(mock.Mock(state_store=store), uploads)
+    return (updates | faults)[update.site]
+
+
 @pytest.mark.parametrize(
-    ("update", "later_fields", "feature_level"),
+    ("update", "later_fields"),
     [
-        pytest.param(create_update("large", norm=90), {"norm": 0.5}, 3, id="norm"),
-        pytest.param(create_update("large", buffer_norm=90), {"buffer_norm": 0.5}, 3, id="buffers"),
-        pytest.param(create_update("large", 10**5), {"count": 10}, 3, id="implausible_count"),
-        pytest.param(create_update("large", 10**5), {"count": 400}, 3, id="new_limit"),
-        pytest.param(create_update("large", 10**5), {"count": 400}, 1, id="feature_level_1"),
-        pytest.param(create_update("large", 10**6), {"count": 10}, 3, id="limited_count"),
-        pytest.param(create_update("large", 10**6), {"count": 10**6}, 3, id="lifted_limit"),
+        pytest.param(create_update("large", norm=90), {"norm": 0.5}, id="norm"),
+        pytest.param(create_update("large", buffer_norm=90), {"buffer_norm": 0.5}, id="buffers"),
+        pytest.param(create_update("large", 10**5), {"count": 10}, id="implausible_count"),
+        pytest.param(create_update("large", 10**5), {"count": 400}, id="new_limit"),
+        pytest.param(create_update("large", 10**6), {"count": 10}, id="limited_count"),
+        pytest.param(create_update("large", 10**6), {"count": 10**6}, id="lifted_limit"),
         pytest.param(
             create_update("large", 10**5).replace(applied_weights={BLOCK.name: 10**5}),
             {"count": 400},
-            3,
             id="masked_count",
         ),
     ],
 )
-def test_resent_update_keeps_its_final_verdict(update, later_fields, feature_level, is_next_round):
-    parent, later_updates = create_parent(), create_updates(3, **later_fields)
-    guard = create_guard(parent)
-    acceptance = accept_and_void(guard, update, later_updates, feature_level)
-    if is_next_round:
-        guard = create_guard(run_round(later_updates, SITES, parent)[1])
+def test_resent_update_keeps_its_verdict_under_other_limits(update, later_fields):
+    acceptance = create_acceptance(validate_update(create_guard(), update))
+    later_guard = create_guard(**later_fields)
 
-    assert judge_update(guard, update, acceptance, feature_level) == acceptance.update
-    assert judge_update(guard, update, None, feature_level) != acceptance.update
+    assert validate_update(later_guard, update, acceptance) == acceptance.update
+    assert validate_update(later_guard, update) != acceptance.update
 
 
-def test_lower_max_norm_ratio_does_not_apply_to_a_final_verdict():
-    guard, update = create_guard(create_parent()), create_update("large", norm=90)
-    acceptance = accept_and_void(guard, update)
+@pytest.mark.parametrize("fields", [{"norm": 1000}, {"buffer_norm": 1000}, {"count": 10**9}])
+def test_fault_that_was_accepted_without_limits_holds_its_block_in_a_later_round(fields):
+    updates = {u.site: u for u in [create_update("faulty", **fields), *create_updates(2)]}
 
-    assert judge_update(guard, update, acceptance, max_norm_ratio=10) == update
+    outliers = create_guard().find_outlier_sites(updates, [BLOCK.name], Settings())
 
-
-@pytest.mark.parametrize(
-    ("fields", "reason"),
-    [({"norm": 1000}, NORM), ({"buffer_norm": 1000}, NORM), ({"count": 10**9}, COUNT)],
-)
-def test_fault_that_was_accepted_without_a_median_is_refused_in_a_later_round(fields, reason):
-    update = create_update("large", **fields)
-    acceptance = accept_and_void(create_guard(Ledger()), update)
-
-    assert judge_update(create_guard(create_parent()), update, acceptance) == reason
-
-
-def test_fault_is_refused_if_many_sites_join_the_block_after_the_void():
-    guard, update = create_guard(create_parent(2, norm=1000)), create_update("large", norm=1000)
-    acceptance = accept_and_void(guard, update)
-    for later_update in create_updates(8)[2:]:
-        guard.add_update(later_update)
-
-    assert judge_update(guard, update, acceptance) == NORM
-
-
-def test_limited_count_of_a_new_site_gets_the_new_limit_and_no_refusal():
-    parent, update = run_round(create_updates(8), SITES)[1], create_update("large", 10**6)
-    guard = create_guard(parent)
-    acceptance = accept_and_void(guard, update, create_updates(8, count=10))
-
-    assert judge_update(guard, update, acceptance).limited_counts == {BLOCK.name: 4 * 80}
+    assert outliers == {BLOCK.name: ("faulty",)}
 
 
 @pytest.mark.parametrize(
@@ -139,7 +79,7 @@ def test_limited_count_of_a_new_site_gets_the_new_limit_and_no_refusal():
 )
 def test_acceptance_covers_only_the_judged_content(changes, checksum, expected):
     update = create_update("large")
-    acceptance = accept_and_void(create_guard(Ledger()), update)
+    acceptance = create_acceptance(update)
     resent, without_checksum = update.replace(**changes), acceptance.replace(checksum=None)
 
     assert acceptance.matches_content(resent, checksum) is expected

@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from blockfed.model.ledger import Action, BlockHealth, HoldReason, Ledger, NormDrift, Quantity
+from blockfed.model.ledger import Action, BlockHealth, HoldReason, Ledger, Quantity
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import Snapshot
@@ -36,9 +36,7 @@ def test_restored_version_keeps_the_cumulative_fields_of_the_ledger(feature_leve
         "last_counted_bases": {"site": 0},
         "latest_norms": samples,
         "latest_samples": {Quantity.EXAMPLE_COUNT: samples},
-        "sample_bases": counts,
         "old_sample_round_counts": counts,
-        "norm_drifts": {"trunk": NormDrift(factor=0.05)},
     }
     holds = {"trunk": BlockHealth(hold_reason=HoldReason.TOO_FEW_EXAMPLES, consecutive_holds=4)}
     parent_ledger = Ledger(blocks=holds | {"head": BlockHealth()}, **cumulative_fields)
@@ -49,7 +47,8 @@ def test_restored_version_keeps_the_cumulative_fields_of_the_ledger(feature_leve
     assert {name: getattr(record.ledger, name) for name in cumulative_fields} == cumulative_fields
     assert record.ledger.earlier_holds == (holds if feature_level == 3 else {})
     other_fields = {"updates", "blocks", "earlier_holds", "metrics", "evaluations", "actions"}
-    assert Ledger.model_fields.keys() == cumulative_fields.keys() | other_fields
+    unused_fields = {"sample_bases", "norm_drifts"}
+    assert Ledger.model_fields.keys() == cumulative_fields.keys() | other_fields | unused_fields
 
 
 def test_different_restore_points_are_refused_by_name():

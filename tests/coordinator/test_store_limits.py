@@ -93,6 +93,18 @@ def test_largest_batch_fits_one_transaction(block_count, metric_count):
     assert asyncio.run(state_store.record_batch(batch, {}, lambda: True))
 
 
+@pytest.mark.parametrize(("block_count", "metric_count"), [(1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)])
+def test_largest_refused_batch_fits_one_transaction(block_count, metric_count):
+    state_store = create_state_store(CheckedLeadership())
+    state_store.state = state_store.state.replace(feature_level=4)
+    batch = build_batch(state_store, limit_batch(create_uploads(200, block_count, metric_count)))
+    refusal = build_refusal(RefusalReason.NORM_OUTLIER, "x" * 1000)
+    refusals = {(update.site, update.update_id): refusal for update in batch.updates}
+    batch = batch.replace(updates=(), refused_updates=batch.updates)
+
+    assert asyncio.run(state_store.record_batch(batch, refusals, lambda: True))
+
+
 @pytest.mark.parametrize("block_count", [1, 58, 1900])  # more exceed the size of a request
 def test_largest_batch_with_envelopes_fits_one_transaction(block_count):
     state_store, uploads = create_state_store(CheckedLeadership()), create_uploads(400, block_count)
@@ -143,7 +155,7 @@ def test_largest_acceptances_fit_their_transactions_and_have_checksums_from_leve
     asyncio.run(scenario())
 
     acceptance = Acceptance.decode(state_store.acceptances.by_site[uploads[0].site].encode())
-    assert len(acceptance.unsettled_quantities) == MAX_BLOCK_COUNT
+    assert acceptance.unsettled_mask == "0" * MAX_BLOCK_COUNT
     assert acceptance.checksum == (2**64 - 1 if feature_level == 3 else None)
 
 

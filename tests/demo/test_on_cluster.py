@@ -5,6 +5,7 @@ import subprocess
 import sys
 from collections import Counter
 from dataclasses import replace
+from itertools import product
 
 import numpy as np
 
@@ -18,7 +19,12 @@ from blockfed.model.config import RoundConfig
 
 class HonestUpdatesServer(InMemoryServer):
     def commit_round(self, updates):
-        return super().commit_round([update for update in updates if update.job.delta_scale == 1])
+        honest = [update for update in updates if update.job.delta_scale == 1]
+        if len(self.versions) == 1:  # without limits, the fault holds its blocks
+            held = {b for u in updates if u.job.delta_scale != 1 for b in u.example_counts}
+            for update, block in product(honest, held):
+                update.example_counts.pop(block, None)
+        return super().commit_round(honest)
 
 
 def test_demo_learns_pathology_far_better_than_fedavg(tmp_path):
@@ -51,7 +57,7 @@ def test_cluster_with_faulty_sites_equals_aggregation_of_the_honest_ones():
     results = list(train_on_cluster(federation, process_count=1))
 
     refusal_counts = Counter(reason for result in results for reason in result.refusals.values())
-    assert refusal_counts["norm_outlier"] >= 5  # a refusal in round 1 can follow acceptance
+    assert refusal_counts["norm_outlier"] == 5
     assert refusal_counts["stale_base_version"] > 0
     assert results[-1].ledger.blocks["encoder.pathology"].step_norm > 0
     for result, expected_tensors in zip(results, server.versions[1:], strict=True):

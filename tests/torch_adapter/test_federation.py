@@ -170,6 +170,7 @@ def make_outlier(model, cluster):
             train_model(other_model)
             training_round.submit(COUNTS)
             break
+    cluster.close_round(timeout=TIMEOUT)
     model.fusion[0].bias.data += 1e4
 
 

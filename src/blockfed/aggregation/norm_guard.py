@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Collection, Mapping
-from functools import cached_property
 
 import numpy as np
 
@@ -27,10 +26,10 @@ def compute_median(samples: Collection[float], min_sample_count: int) -> float |
     return float(np.partition(np.fromiter(samples, np.float64, len(samples)), index)[index])
 
 
-def center_median(counts: Collection[float], lower_median: float, max_ratio: float) -> float:
+def compute_count_median(counts: Collection[float], max_ratio: float) -> float:
     """Return the mean of the two middle counts, unless the upper one is itself an outlier."""
-    index = len(counts) // 2
-    upper_median = float(np.partition(np.fromiter(counts, np.float64, len(counts)), index)[index])
+    ordered = sorted(counts)
+    lower_median, upper_median = ordered[(len(ordered) - 1) // 2], ordered[len(ordered) // 2]
     is_outlier = upper_median > max_ratio * max(lower_median, MIN_MEDIAN_COUNT)
     return lower_median if is_outlier else (lower_median + upper_median) / 2
 
@@ -84,26 +83,24 @@ class CountLimit:
     """An example count is limited if it dwarfs both the median and the other sites' total."""
 
     def __init__(self, counts: Collection[float], median: float, max_ratio: float) -> None:
-        self.ordinary_limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
-        self._counts = counts
+        self._median = median
+        self._ordinary_limit = limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
         # Clipped, so that two inflated counts do not raise each other's limit without bound.
-        limit = self.ordinary_limit
         self._clipped_total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
 
-    def compute_limit(self, unreported_site_count: int = 0) -> float:
+    def compute_limit(self, own_count: float = math.inf) -> float:
         """Return the largest count that keeps its full weight.
 
-        Each site that has not reported yet is assumed to be as large as `ordinary_limit`.
+        `own_count` is the site's entry in `counts`, or 0. By default it is one that was clipped.
         """
-        if math.isinf(self.ordinary_limit):
+        if math.isinf(self._ordinary_limit):
             return math.inf
-        other_total = self._clipped_total + (unreported_site_count - 1) * self.ordinary_limit
-        return max(self.ordinary_limit, MAX_TOTAL_RATIO * other_total)
+        other_total = self._clipped_total - min(own_count, self._ordinary_limit)
+        return max(self._ordinary_limit, MAX_TOTAL_RATIO * other_total)
 
-    @cached_property
-    def limited_count(self) -> int:
-        """The weight of each count above the limit."""
-        limit = self.compute_limit()
-        other_counts = [count for count in self._counts if count <= limit]
-        limited_site_count = max(1, len(self._counts) - len(other_counts))
-        return int(min(LIMITED_TOTAL_RATIO * sum(other_counts) / limited_site_count, limit))
+    def compute_limited_count(self, other_counts: Collection[float], limit: float) -> int:
+        """Return the weight of a count above `limit`, beside the other sites' counts."""
+        ordinary_counts = [count for count in other_counts if count <= limit]
+        limited_site_count = 1 + len(other_counts) - len(ordinary_counts)
+        total = sum(ordinary_counts) or self._median
+        return max(1, int(min(LIMITED_TOTAL_RATIO * total / limited_site_count, limit)))

@@ -2,7 +2,7 @@
 
 from enum import StrEnum
 from functools import cached_property
-from typing import Annotated, NamedTuple, Self
+from typing import Annotated, Self
 
 from pydantic import JsonValue
 
@@ -33,7 +33,7 @@ class AcceptedUpdate(Record):
     step_count: int | None = None
     trained_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # as in `Declaration`
     unchanged_mask: Annotated[str, OMIT_IF_EMPTY] = ""  # as in `Declaration`
-    # By block: the lower count with which the guard weights the update. Needs feature level 2.
+    # By block: the lower count with which the guard weights the update.
     limited_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
     encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None  # as declared, from feature level 2
     # By block, for a masked update: the signed weight, which the site has applied.
@@ -66,6 +66,7 @@ class HoldReason(StrEnum):
     TOO_FEW_PARAMETER_CONTRIBUTORS = "too_few_parameter_contributors"
     NON_FINITE_RESULT = "non_finite_result"
     FROZEN = "frozen"  # by an operator; needs feature level 2
+    OUTLIER = "outlier"  # by the guard, for an accepted norm or count; needs feature level 4
     # Only with secure aggregation:
     MASK_SUM_WITHHELD = "mask_sum_withheld"  # by a rule of the mask service
     INVALID_MASKED_SUM = "invalid_masked_sum"  # a contributor's mask or values were wrong
@@ -78,6 +79,7 @@ class BlockHealth(Record):
     hold_reason: HoldReason | None = None
     consecutive_holds: int = 0
     step_norm: float = 0
+    outlier_sites: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # with `HoldReason.OUTLIER`
 
     def is_held_for(self, is_buffer_only: bool) -> bool:
         """Return whether the block discarded a contribution, or that contribution's delta."""
@@ -96,20 +98,6 @@ class Action(Record):
     arguments: dict[str, JsonValue]
 
 
-class NormHistory(NamedTuple):
-    """One site's earlier norms in a block. Each is 0 if the site has none."""
-
-    initial_norm: float  # its sample when the measurement of the drift started
-    accepted_norm: float  # of its last accepted update since then, or else `initial_norm`
-
-
-class NormDrift(Record):
-    """How a block's norms have changed since most of its sites last reported."""
-
-    factor: float = 1  # the guard's estimate for the sites that are not in `histories`
-    histories: dict[str, NormHistory] = {}  # by site that has reported since then
-
-
 class Ledger(Record):
     updates: tuple[AcceptedUpdate, ...] = ()
     blocks: dict[str, BlockHealth] = {}
@@ -124,13 +112,11 @@ class Ledger(Record):
     last_counted_bases: dict[str, int] = {}  # by site
     latest_norms: dict[str, dict[str, float]] = {}  # by block, then by site
     latest_samples: dict[Quantity, dict[str, dict[str, float]]] = {}  # of the other quantities
-    # By block, then by site: the base version of the samples, unless that is the site's last
-    # counted base. Needs feature level 3.
-    sample_bases: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
-    # By block, then by site: the rounds with reports that the site has missed since its samples
-    # became old. Needs feature level 3.
+    # By block, then by site: the rounds with reports since the site's samples, if any.
     old_sample_round_counts: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
-    norm_drifts: Annotated[dict[str, NormDrift], OMIT_IF_EMPTY] = {}  # by block; feature level 3
+    # Unused. Releases 0.3.0 and 0.3.1 stored them.
+    sample_bases: Annotated[dict[str, JsonValue], OMIT_IF_EMPTY] = {}
+    norm_drifts: Annotated[dict[str, JsonValue], OMIT_IF_EMPTY] = {}
 
     @property
     def last_round_health(self) -> dict[str, BlockHealth]:
@@ -147,9 +133,7 @@ class Ledger(Record):
             last_counted_bases=self.last_counted_bases,
             latest_norms=self.latest_norms,
             latest_samples=self.latest_samples,
-            sample_bases=self.sample_bases,
             old_sample_round_counts=self.old_sample_round_counts,
-            norm_drifts=self.norm_drifts,
         )
 
     @cached_property

@@ -2,11 +2,11 @@
 
 import math
 from collections.abc import Callable, Iterable, Iterator
-from functools import cached_property
+from typing import Annotated
 
 from blockfed.aggregation.weights import compute_weight_factor
-from blockfed.model.ledger import AcceptedUpdate, Quantity
-from blockfed.model.record import Record
+from blockfed.model.ledger import AcceptedUpdate
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.sites import Declaration
 from blockfed.server.coordinator.state import ACCEPTANCE_PREFIX
 from blockfed.server.coordinator.uploads import MAX_BATCH_BYTES, MAX_BATCH_UPDATES
@@ -14,7 +14,6 @@ from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import Transaction
 
 NORM_RELATIVE_TOLERANCE = 1e-3  # another worker's kernel may sum the squares in another order
-QUANTITY_BITS = {quantity: 1 << index for index, quantity in enumerate(Quantity)}
 
 
 class Acceptance(Record):
@@ -23,18 +22,8 @@ class Acceptance(Record):
     round_number: int  # of the round that accepted the update
     weight_capacity: float | None  # of that round, with secure aggregation
     checksum: int | None = None  # of the accepted chunks, from feature level 3
-    # One hexadecimal digit for each block of `update`, whose bit N stands for the Nth `Quantity`.
-    # With the blocks' names, the largest record would exceed etcd's limit.
-    unsettled_mask: str
-
-    @cached_property
-    def unsettled_quantities(self) -> dict[str, list[Quantity]]:
-        """By block: those that the guard could still review. Its other verdicts are final."""
-        return {
-            block: [quantity for quantity, bit in QUANTITY_BITS.items() if int(digit, 16) & bit]
-            for block, digit in zip(self.update.example_counts, self.unsettled_mask, strict=True)
-            if digit != "0"
-        }
+    # Below feature level 4, for release 0.3.1: a "0" for each block, whose verdict is final.
+    unsettled_mask: Annotated[str, OMIT_IF_EMPTY] = ""
 
     def matches_declaration(self, declaration: Declaration) -> bool:
         """The update ID alone is the site's own claim, and could cover other blocks."""

@@ -22,7 +22,6 @@ from blockfed.server.coordinator.context import Assignment, LeaderContext
 from blockfed.server.coordinator.prepare import prepare_uploads
 from blockfed.server.coordinator.state import BatchRecord
 from blockfed.server.coordinator.uploads import Member, PendingUpload, PreparedUpload
-from blockfed.server.coordinator.voiding import refuse_early_outliers
 from blockfed.server.coordinator.wide_chunks import WIDE_FEATURE_LEVEL
 
 logger = logging.getLogger(__name__)
@@ -33,7 +32,6 @@ class Validation(NamedTuple):
 
     updates: dict[str, AcceptedUpdate]  # those with valid values, even if refused
     faults: dict[str, Refusal]
-    limited_sites: set[str]  # whose weights depend on the guard's samples
 
 
 async def run_batch(
@@ -47,10 +45,8 @@ async def run_batch(
     if not staged_uploads:
         return
 
-    updates, faults, _ = validate_uploads(context, staged_uploads)
+    updates, faults = validate_uploads(context, staged_uploads)
     faults = {site: fault for site, fault in envelope_faults.items() if site in updates} | faults
-    if await refuse_early_outliers(context):
-        return  # these uploads stay staged for the next batch, so their sites need not resend
     accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = build_members(staged_uploads, accepted)
@@ -59,7 +55,7 @@ async def run_batch(
     batch = BatchRecord(
         batch_id=context.issue_stamp(),
         updates=tuple(accepted.values()),
-        refused_norms={site: update.norms for site, update in updates.items() if site in faults},
+        refused_updates=tuple(update for site, update in updates.items() if site in faults),
         checksums={upload.site: staged_uploads[upload].checksum for upload in members},
         envelopes={
             upload.site: upload.declaration.envelope
@@ -166,26 +162,29 @@ def validate_uploads(
 ) -> Validation:
     if (open_round := context.state_store.round).is_sealed:  # any other upload waits for the commit
         sites = (u.site for u in uploads if open_round.has_sealed_update(u.site, u.declaration))
-        return Validation({site: open_round.sealed_updates[site] for site in sites}, {}, set())
+        return Validation({site: open_round.sealed_updates[site] for site in sites}, {})
     updates, faults = _measure_uploads(context, uploads)
-    state, guard = context.state_store.state, context.state_store.round.guard
-    guard.set_sites(context.state_store.sites)
-    acceptances = {
-        upload.site: acceptance
-        for upload, prepared in uploads.items()
-        if upload.site in updates
-        and (acceptance := context.state_store.find_acceptance(upload.site, upload.declaration))
-        and acceptance.matches_content(updates[upload.site], prepared.checksum)
-    }
-    verdicts = guard.judge_updates(updates, state.settings, state.feature_level, acceptances)
-    limited_updates = verdicts.limited_updates
-    return Validation(updates | limited_updates, verdicts.refusals | faults, set(limited_updates))
+    state_store = context.state_store
+    for upload, prepared in uploads.items():
+        if upload.site in faults:
+            continue
+        update = updates[upload.site]
+        acceptance = state_store.find_acceptance(upload.site, upload.declaration)
+        if acceptance and acceptance.matches_content(update, prepared.checksum):
+            updates[upload.site] = update.replace(limited_counts=acceptance.update.limited_counts)
+            continue
+        verdict = open_round.guard.judge_update(update, state_store.state.settings)
+        if isinstance(verdict, Refusal):
+            faults[upload.site] = verdict
+        else:
+            updates[upload.site] = verdict
+    return Validation(updates, faults)
 
 
 def _measure_uploads(
     context: LeaderContext, uploads: dict[PendingUpload, PreparedUpload]
 ) -> tuple[dict[str, AcceptedUpdate], dict[str, Refusal]]:
-    """Return the updates with valid values, which join the guard's samples, and the faults."""
+    """Return the updates with valid values, and the faults."""
     state_store, updates, faults = context.state_store, {}, {}
     for upload, (parts, _, _) in uploads.items():
         site, declaration = state_store.sites[upload.site], upload.declaration
@@ -211,7 +210,6 @@ def _measure_uploads(
                 weight_factor = acceptance.compute_weight_factor(state_store.round.number)
                 update = update.replace(weight_factor=weight_factor)
             updates[site.name] = update
-            state_store.round.guard.add_update(update)
     return updates, faults
 
 

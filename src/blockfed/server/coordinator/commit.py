@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 
 from blockfed.model.layout import Layout
-from blockfed.model.ledger import Ledger
+from blockfed.model.ledger import HoldReason, Ledger
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -158,8 +158,13 @@ async def _build_record(
         context.state_store.state, context.state_store.round.parent, context.state_store.evaluations
     )
     ledger = ledger.replace(evaluations=evaluations)
-    if context.state_store.state.feature_level < 3:
-        ledger = ledger.replace(sample_bases={}, old_sample_round_counts={}, norm_drifts={})
+    if context.state_store.state.feature_level < 4:
+        held_blocks = {
+            name: health.replace(hold_reason=HoldReason.TOO_FEW_CONTRIBUTORS, outlier_sites=())
+            for name, health in ledger.blocks.items()
+            if health.hold_reason is HoldReason.OUTLIER
+        }
+        ledger = ledger.replace(blocks=ledger.blocks | held_blocks)
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(
         parent, schema_digest, entries, ledger, time.time(), rollback_of, layout.extensions

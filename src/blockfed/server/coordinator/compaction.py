@@ -54,11 +54,10 @@ async def _compact_uploads(
     context: LeaderContext, assignment: Assignment, uploads: list[PendingUpload]
 ) -> None:
     staged_uploads = await select_staged_uploads(context, assignment, uploads)
-    updates, faults, limited_sites = validate_uploads(context, staged_uploads)
-    excluded_sites = limited_sites.union(faults)
-    context.uploads.exclude_from_groups(u for u in uploads if u.site in excluded_sites)
+    updates, faults = validate_uploads(context, staged_uploads)
+    context.uploads.exclude_from_groups(u for u in uploads if u.site in faults)
     members = build_members(
-        staged_uploads, {site: u for site, u in updates.items() if site not in excluded_sites}
+        staged_uploads, {site: u for site, u in updates.items() if site not in faults}
     )
     if dissolve_mismatched_groups(context, staged_uploads, members):
         return

@@ -37,7 +37,7 @@ from blockfed.server.coordinator.prepare import resume_uploads
 from blockfed.server.coordinator.replay import monitor_failed_replays, run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
 from blockfed.server.coordinator.uploads import PendingUpload, claim_uploads, select_batch
-from blockfed.server.coordinator.voiding import refuse_early_outliers, refuse_revoked_sites
+from blockfed.server.coordinator.voiding import refuse_revoked_sites
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
@@ -118,7 +118,6 @@ class Driver:
         if context.extension_request:
             await self._extend_model(*context.extension_request)
             return
-        await refuse_early_outliers(context)
 
         now = get_monotonic_time()
         self._evict_unsealed_uploads()
@@ -148,7 +147,7 @@ class Driver:
                 await self._run_batch(assignment, batch)
         elif uploads or cutoff is None:  # a compaction has claimed them
             await context.driver_signal.wait(TICK_SECONDS)
-        elif not await refuse_early_outliers(context, is_closing=True):
+        else:
             await self._commit_round(assignment)
 
     def _list_acceptable_uploads(self) -> list[PendingUpload]:
@@ -222,6 +221,8 @@ class Driver:
             await context.masks.fetch_limits()
             if not is_still_valid():  # the end of an outage restarts the extension
                 return
+        for block, outliers in sealed.outlier_sites.items():
+            logger.warning("the guard holds block %s because of %s", block, format_names(outliers))
         candidate = await self._finalize_round(assignment, sealed)
         await commit_candidate(context, candidate, is_still_valid)
 

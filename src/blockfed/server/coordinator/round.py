@@ -13,7 +13,7 @@ from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.model.capacity import MAX_METRIC_BYTES
 from blockfed.model.config import Settings
 from blockfed.model.layout import Layout
-from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger, Quantity
+from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
 from blockfed.model.record import Digest
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.model.version import VersionRecord
@@ -47,6 +47,7 @@ class OpenRound:
         self.number = parent.manifest.number + 1
         self.batch_count = 0
         self.updates: dict[str, AcceptedUpdate] = {}  # by site
+        self.refused_updates: dict[str, AcceptedUpdate] = {}  # each site's last one
         self.checksums: dict[str, int] = {}  # of `updates`, unless accepted below feature level 3
         self.heads: LastBatchIds = {}
         self.contributor_counts: Counter[str] = Counter()
@@ -101,15 +102,14 @@ class OpenRound:
             if self.is_sealed:
                 continue
             self.contributor_counts.update(update.example_counts.keys())
-            self.guard.add_update(update)
             self._metric_bytes += len(to_json(update.metrics))
-        for site, norms in batch.refused_norms.items():
-            self.guard.add_norms(site, norms)
+        self.refused_updates.update((update.site, update) for update in batch.refused_updates)
 
     def copy_content(self) -> Self:
-        """Return a copy whose updates later batches do not change. It shares the guard."""
+        """Return a copy whose updates later batches do not change."""
         result = copy.copy(self)
         result.updates = dict(self.sealed_updates or self.updates)
+        result.refused_updates = dict(self.refused_updates)
         result.contributor_counts = self.contributor_counts.copy()
         return result
 
@@ -186,7 +186,7 @@ class OpenRound:
         parameter_blocks: Collection[str],
         hold_reasons: Mapping[str, HoldReason],
     ) -> Ledger:
-        """Return the round's ledger.
+        """Return the round's ledger, with the guard's samples of the parent.
 
         Exactly the blocks in `step_norms` advance: in their buffers only, unless they are also in
         `parameter_blocks`. A held block that is not in `hold_reasons` has too few contributors.
@@ -214,8 +214,6 @@ class OpenRound:
             metrics=average_training_metrics(self.layout, updates),
             last_counted_bases=self.parent.ledger.last_counted_bases
             | {update.site: update.base_version for update in updates},
-            latest_norms=self.guard.get_samples(Quantity.NORM),
-            latest_samples={q: self.guard.get_samples(q) for q in Quantity if q != Quantity.NORM},
         )
 
     def _check_base(

@@ -17,9 +17,9 @@ from blockfed.model.schema import TensorKind
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.workers import FinalizeReply
 from blockfed.server.coordinator.example_threshold import find_smallest_cohorts
+from blockfed.server.coordinator.guard_samples import record_samples
 from blockfed.server.coordinator.optimizer_resets import clear_optimizer_state
 from blockfed.server.coordinator.round import OpenRound
-from blockfed.server.coordinator.sample_expiry import expire_samples
 
 logger = logging.getLogger(__name__)
 
@@ -33,6 +33,8 @@ class SealedRound:
     buffer_weights: Mapping[str, float]  # the denominator of each block that advances
     parameter_weights: Mapping[str, float]  # of each block whose parameters advance too
     hold_reasons: Mapping[str, HoldReason]  # of the blocks that are held despite K contributors
+    outlier_sites: Mapping[str, tuple[str, ...]]  # by block that the guard holds
+    sites: Mapping[str, SiteRecord]  # the enrolled ones
     reset_blocks: Collection[str] = ()  # whose optimizer was replaced in this round
 
     @property
@@ -68,7 +70,7 @@ class SealedRound:
         self, replies: Sequence[FinalizeReply]
     ) -> tuple[dict[str, BlockEntry], Ledger]:
         """Return the manifest's entries and the ledger, given every worker's new chunks."""
-        layout, parent = self.round.layout, self.round.parent.manifest
+        layout = self.round.layout
         chunks = self.index_old_chunks()
         squared_norms: Counter[str] = Counter()
         failures: dict[str, HoldReason] = {}
@@ -95,20 +97,18 @@ class SealedRound:
         ledger = self.round.build_ledger(
             step_norms, self.parameter_weights, {**self.hold_reasons, **failures}
         )
-        ledger = expire_samples(
-            ledger,
-            self.round.parent.ledger,
-            self.round.guard.reporting_sites,
-            parent.number,
-            self.settings.rounds,
-            lambda name: self.settings.get_min_contributors(layout.blocks[name].config),
-        )
+        outlier_health = {
+            name: ledger.blocks[name].replace(outlier_sites=sites)
+            for name, sites in self.outlier_sites.items()
+        }
         # A freeze is intended, so it resets the count of holds that raises alerts.
         frozen_health = {
             name: ledger.blocks[name].replace(hold_reason=HoldReason.FROZEN, consecutive_holds=0)
             for name in self.settings.frozen_blocks
         }
-        return entries, ledger.replace(blocks=ledger.blocks | frozen_health)
+        ledger = ledger.replace(blocks=ledger.blocks | outlier_health | frozen_health)
+        reports = (self.round.refused_updates | self.round.updates).values()
+        return entries, record_samples(ledger, reports, layout, self.settings, self.sites)
 
 
 def compute_revision(old: BlockEntry, chunks: Sequence[StoredChunk]) -> int:
@@ -128,8 +128,13 @@ def seal_round(
     parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
     schema = open_round.layout.schema
     cohorts = find_smallest_cohorts(schema, settings, open_round.updates.values(), sites)
-    sealed = SealedRound(open_round, settings, buffer_weights, parameter_weights, {}, reset_blocks)
-    return sealed.hold_blocks(
+    sealed = SealedRound(
+        open_round, settings, buffer_weights, parameter_weights, {}, {}, dict(sites), reset_blocks
+    ).hold_blocks(
         (name for name, cohort in cohorts.items() if cohort.example_count < cohort.min_examples),
         HoldReason.TOO_FEW_EXAMPLES,
     )
+    outliers = open_round.guard.find_outlier_sites(
+        open_round.updates, sealed.buffer_weights, settings
+    )
+    return replace(sealed, outlier_sites=outliers).hold_blocks(outliers, HoldReason.OUTLIER)

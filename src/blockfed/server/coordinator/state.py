@@ -44,7 +44,9 @@ CAPACITY_COMMAND = "round set-capacity"
 class BatchRecord(Record):
     batch_id: SequenceId
     updates: tuple[AcceptedUpdate, ...]
-    refused_norms: dict[str, dict[str, float]] = {}  # by site, then by block
+    refused_norms: dict[str, dict[str, float]] = {}  # unused; releases up to 0.3.1 stored it
+    # Those with valid values, which are samples for the guard. From feature level 4.
+    refused_updates: Annotated[tuple[AcceptedUpdate, ...], OMIT_IF_EMPTY] = ()
     checksums: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # by site; from feature level 3
     # With secure aggregation. A record with either of the last two fields has no updates.
     envelopes: Annotated[dict[str, Envelope], OMIT_IF_EMPTY] = {}  # by site

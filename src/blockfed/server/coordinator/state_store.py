@@ -145,7 +145,6 @@ class StateStore:
         )
         if secure_aggregation:
             await state_store._load_weight_capacity(store)
-        await state_store._restore_voided_samples()
         state_store._multipliers = {
             key.removeprefix(keys.MULTIPLIER_PREFIX): MultiplierHistory.decode(value)
             for key, value in (await store.get_prefix(keys.MULTIPLIER_PREFIX)).items()
@@ -263,8 +262,9 @@ class StateStore:
             batch = batch.replace(checksums={})
         records = self._build_refusals(refusals)
         key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
+        stored = batch if self.state.feature_level >= 4 else batch.replace(refused_updates=())
         await self._leadership.write_transaction(
-            Transaction(puts={key: batch.encode()} | _encode_refusals(records))
+            Transaction(puts={key: stored.encode()} | _encode_refusals(records))
         )
         self.round.append_batch(batch)
         self.refusals.add_records(records, self.round.number)
@@ -433,7 +433,7 @@ class StateStore:
 
     async def _save_acceptances(self, sites: Iterable[str]) -> None:
         open_round, acceptances = self.round, list[Acceptance]()
-        open_round.guard.set_sites(self.sites)  # a new leader's guard may have judged nothing yet
+        needs_mask = self.state.feature_level < 4
         for site in sites:
             update = open_round.updates[site]
             acceptance = Acceptance(
@@ -442,23 +442,12 @@ class StateStore:
                 round_number=open_round.number,
                 weight_capacity=self.weight_capacity.value,
                 checksum=open_round.checksums.get(site),
-                unsettled_mask=open_round.guard.format_unsettled_mask(update),
+                unsettled_mask="0" * len(update.example_counts) if needs_mask else "",
             )
             acceptances.append(acceptance)
             if len(acceptances) % MAX_BATCH_UPDATES == 0:
                 await asyncio.sleep(0)  # a large round takes longer than the leader timeout
         await self.acceptances.save_acceptances(acceptances)
-
-    async def _restore_voided_samples(self) -> None:
-        """Give a new leader's guard the round's voided updates, which its predecessor's kept."""
-        for count, (site, acceptance) in enumerate(self.acceptances.by_site.items(), start=1):
-            is_voided = (
-                acceptance.round_number == self.round.number and site not in self.round.updates
-            )
-            if is_voided and self.is_acceptance_pending(acceptance):
-                self.round.guard.add_update(acceptance.update)
-            if count % MAX_BATCH_UPDATES == 0:
-                await asyncio.sleep(0)  # a large round takes longer than the leader timeout
 
     async def _load_weight_capacity(self, store: MetadataStore) -> None:
         """A leader of release 0.3.1 ignores the key, so the round's updates have precedence."""

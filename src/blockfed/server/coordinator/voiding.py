@@ -17,8 +17,7 @@ async def reset_round(
     context: LeaderContext, refusals_by_site: Mapping[str, Refusal], cause: str
 ) -> None:
     """Refuse the sites in `refusals_by_site`, and have every other accepted site resend."""
-    sites, guard = list(context.state_store.round.updates), context.state_store.round.guard
-    if sites:
+    if sites := list(context.state_store.round.updates):
         logger.warning("voiding round %d: %s", context.state_store.round.number, cause)
         if members := context.state_store.round.sealed_updates:
             assert not refusals_by_site, "the members of a sealed round are final"
@@ -27,29 +26,11 @@ async def reset_round(
             await context.state_store.record_batch(record, {}, lambda: True)
         else:
             await context.state_store.reset_round(refusals_by_site)
-            context.state_store.round.guard = guard  # it judges the resent updates before the fold
         context.schedule.restart_extension()
         context.schedule.extend_for_sites(
             members or context.state_store.state.voided_sites, get_monotonic_time()
         )
         context.publish_changes(sites)
-
-
-async def refuse_early_outliers(context: LeaderContext, *, is_closing: bool = False) -> bool:
-    """Judge the updates that were accepted with too few samples. Returns True after a voiding."""
-    state_store, guard = context.state_store, context.state_store.round.guard
-    if state_store.round.is_sealed:
-        return False
-    guard.set_sites(state_store.sites)
-    state = state_store.state
-    verdicts = guard.review_updates(
-        state_store.round.updates, state.settings, state.feature_level, is_closing=is_closing
-    )
-    if sites := verdicts.sites:  # a limited site resends too, and is then folded with its limit
-        cause = f"the guard refuses or limits {format_names(sites)}"
-        await reset_round(context, verdicts.refusals, cause)
-        guard.round_resetting_sites.update(sites)
-    return bool(sites)
 
 
 async def refuse_revoked_sites(context: LeaderContext) -> None:

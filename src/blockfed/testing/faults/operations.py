@@ -100,7 +100,7 @@ def revoke_site(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
 
 @contextmanager
 def send_outlier(experiment: Experiment, _: Nodes) -> Iterator[None]:
-    """Submit an outlier early in a round, so that the guard may refuse it only after its fold."""
+    """Submit an outlier early in a round, from a site of which the guard has no sample."""
     with _enroll_client(experiment) as client:
         submission = None
         with pause_rounds(experiment), suppress(UpdateRefusedError):

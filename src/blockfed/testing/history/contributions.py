@@ -1,6 +1,7 @@
 """Decodes who was counted in each version from its tensor values, and checks P3, P4 and P6."""
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -11,6 +12,7 @@ from blockfed.testing.history.events import Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
 from blockfed.testing.history.masking import fit_staleness, may_withhold_sum
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE, Probe, SlotContent
+from blockfed.testing.history.site_work import MAX_COUNT_RATIO, MIN_MEDIAN_COUNT
 
 
 @dataclass
@@ -202,5 +204,11 @@ def _check_hold(
         is_held
         and len(updates) >= history.rules.get_min_contributors(block)
         and not (history.is_masked and may_withhold_sum(history, number, block, updates))
+        and not _has_outlying_count([update.example_counts[block] for update in updates])
     ):
         yield Violation("P4", f"version {number} holds {block} with {len(updates)} contributors")
+
+
+def _has_outlying_count(counts: list[int]) -> bool:
+    """Return whether the guard may hold a block. No probe's norms differ enough for that."""
+    return max(counts) > MAX_COUNT_RATIO * max(statistics.median_low(counts), MIN_MEDIAN_COUNT)

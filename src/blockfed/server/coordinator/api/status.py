@@ -289,6 +289,12 @@ def _list_block_alerts(context: LeaderContext, blocks: dict[str, BlockStatus]) -
                 f"{cohort.example_count:,} {' '.join([*cohort.modalities, 'examples'])}, and "
                 f"min_examples.{name} is {block.min_examples:,}. {REMEDIES}"
             )
+        elif health.hold_reason is HoldReason.OUTLIER:
+            alerts.append(
+                f"block {name} was held in the last round: {health.hold_reason}. The norm or the "
+                f"example count of {format_names(health.outlier_sites)} was far above the other "
+                "sites'; if it is right, raise max_norm_ratio or max_count_ratio"
+            )
         elif is_fault or health.consecutive_holds >= ALERT_HOLD_COUNT:
             alerts.append(
                 f"block {name} was held in the last {health.consecutive_holds} rounds: "

@@ -1,0 +1,102 @@
+"""The expiry of the guard's samples, and its decisions while most of a block's sites are absent."""
+
+import json
+
+import pytest
+
+from blockfed.model.ledger import Ledger, Quantity
+from blockfed.server.coordinator.guard_samples import SAMPLE_LIFETIME_ROUNDS
+from tests.coordinator.norm_histories import GuardedBlock
+from tests.coordinator.test_guard import BLOCK, COUNT, HELD, NORM
+
+
+def create_block(min_contributors=3):
+    """Return a block whose 10 sites have each reported the norm 1."""
+    block = GuardedBlock(10, min_contributors)
+    block.commit_round([1] * 10)
+    return block
+
+
+def list_sampled_sites(block):
+    sites = block.ledger.latest_norms[BLOCK.name].keys()
+    assert block.ledger.latest_samples[Quantity.EXAMPLE_COUNT][BLOCK.name].keys() == sites
+    assert block.ledger.old_sample_round_counts.get(BLOCK.name, {}).keys() <= sites
+    return sorted(map(int, sites))
+
+
+def test_samples_expire_after_their_lifetime_in_rounds_with_reports():
+    block = create_block()
+    block.commit_rounds([1] * 4, SAMPLE_LIFETIME_ROUNDS)
+    block.commit_rounds([], 30)
+    assert len(list_sampled_sites(block)) == 10
+
+    block.commit_round([1] * 4)
+
+    assert list_sampled_sites(block) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize(("min_contributors", "site_count"), [(1, 1), (2, 2), (3, 3), (5, 3)])
+def test_samples_of_the_newest_sites_never_expire(min_contributors, site_count):
+    block = create_block(min_contributors)
+    for reporter_count in (4, 3, 2):
+        block.commit_round([1] * reporter_count)
+
+    block.commit_rounds([1], 2 * SAMPLE_LIFETIME_ROUNDS)
+
+    assert list_sampled_sites(block) == list(range(site_count))
+
+
+@pytest.mark.parametrize("norm", [0.05, 0.001])
+def test_1000_fold_fault_after_a_decay_holds_the_block_once(norm):
+    block = create_block()
+    block.commit_rounds([norm] * 4, 5)
+
+    assert block.commit_rounds([norm, norm, norm, 1000 * norm], 2) == [{3: HELD}, {3: NORM}]
+    assert list_sampled_sites(block) == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("has_staggered_return", [False, True])
+def test_1000_fold_fault_is_refused_in_the_round_in_which_a_20_fold_growth_ends(
+    has_staggered_return,
+):
+    block = create_block()
+    block.commit_rounds([20] * 4, 5)
+    if has_staggered_return:
+        block.commit_rounds([], 26)
+        block.commit_round([20])
+
+    assert block.commit_round([1000, 1, 1, 1]) == {0: NORM}
+
+
+def test_norm_of_a_refused_update_does_not_raise_the_limit_of_its_site():
+    block = create_block()
+    assert block.commit_round({9: 90}, count=10**9) == {9: COUNT}
+    block.commit_round([1] * 9)
+    block.commit_rounds([], 26)
+    block.commit_rounds([20] * 3, 5)
+
+    assert block.commit_round({9: 1000}) == {9: NORM}
+
+
+@pytest.mark.parametrize(("norms", "min_contributors"), [([1000] * 4, 3), ([200], 1)])
+def test_sudden_growth_is_accepted_once_the_absent_sites_have_expired(norms, min_contributors):
+    results = create_block(min_contributors).commit_rounds(norms, SAMPLE_LIFETIME_ROUNDS + 2)
+
+    assert results[-2:] == [dict.fromkeys(range(len(norms)), NORM), {}]
+
+
+def test_sudden_growth_of_all_sites_is_refused_for_one_round():
+    assert create_block().commit_rounds([1000] * 10, 2) == [dict.fromkeys(range(10), NORM), {}]
+
+
+def test_ledger_with_the_drift_of_release_031_sets_limits():
+    block = create_block()
+    old_fields = {
+        "sample_bases": {BLOCK.name: {"9": 0}},
+        "old_sample_round_counts": {BLOCK.name: {"9": 24}},
+        "norm_drifts": {BLOCK.name: {"factor": 20.0, "histories": {"0": [1.0, 20.0]}}},
+    }
+    block.ledger = Ledger.decode(json.dumps(json.loads(block.ledger.encode()) | old_fields))
+
+    assert block.commit_round([1000, 1, 1, 1]) == {0: NORM}
+    assert not json.loads(block.ledger.encode()).keys() & {"sample_bases", "norm_drifts"}
