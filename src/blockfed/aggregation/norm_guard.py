@@ -84,7 +84,7 @@ class CountLimit:
 
     def __init__(self, counts: Collection[float], median: float, max_ratio: float) -> None:
         self._median = median
-        self._ordinary_limit = limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
+        self.ordinary_limit = limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
         # Clipped, so that two inflated counts do not raise each other's limit without bound.
         self._clipped_total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
 
@@ -93,10 +93,10 @@ class CountLimit:
 
         `own_count` is the site's entry in `counts`, or 0. By default it is one that was clipped.
         """
-        if math.isinf(self._ordinary_limit):
+        if math.isinf(self.ordinary_limit):
             return math.inf
-        other_total = self._clipped_total - min(own_count, self._ordinary_limit)
-        return max(self._ordinary_limit, MAX_TOTAL_RATIO * other_total)
+        other_total = self._clipped_total - min(own_count, self.ordinary_limit)
+        return max(self.ordinary_limit, MAX_TOTAL_RATIO * other_total)
 
     def compute_limited_count(self, other_counts: Collection[float], limit: float) -> int:
         """Return the weight of a count above `limit`, beside the other sites' counts."""

@@ -34,7 +34,7 @@ class _BlockLimits:
     ) -> None:
         if len(set[str]().union(*samples.values())) < min_site_count:
             samples = {quantity: {} for quantity in Quantity}
-        self._block, self._config = block, config
+        self._block, self._samples, self._config = block, samples, config
         self._medians = {
             quantity: median
             for quantity, values in samples.items()
@@ -45,6 +45,17 @@ class _BlockLimits:
         # By whether the update has a delta, in which a site that sends only buffers has no weight.
         self._counts = {False: counts, True: delta_counts if len(delta_counts) > 1 else counts}
         self._count_limits: dict[bool, CountLimit] = {}
+
+    def list_large_sites(self) -> list[str]:
+        """Return the sites with a sample above its lowest limit. Only they need a full check."""
+        ratio = self._config.max_norm_ratio
+        limits = {q: ratio * self._medians.get(q, math.inf) for q in NORM_SUBJECTS}
+        if self._samples[Quantity.EXAMPLE_COUNT]:
+            count_limits = map(self._get_count_limit, self._counts)
+            limits[Quantity.EXAMPLE_COUNT] = min(limit.ordinary_limit for limit in count_limits)
+        return sorted(
+            {s for q, limit in limits.items() for s, v in self._samples[q].items() if v > limit}
+        )
 
     def compute_max_count(self, update: AcceptedUpdate) -> float:
         """Return the largest count with full weight, which is infinite without another site."""
@@ -137,14 +148,14 @@ class Guard:
             limits = self._build_limits(block, samples[block], settings)
             if sites := [
                 site
-                for site in samples[block][Quantity.EXAMPLE_COUNT]
+                for site in limits.list_large_sites()
                 if limits.find_excessive_norm(updates[site], HOLD_FACTOR)
                 or (
                     limits.has_excessive_count(updates[site])
                     and self._has_unchecked_count(updates[site], block, settings)
                 )
             ]:
-                outlier_sites[block] = tuple(sorted(sites))
+                outlier_sites[block] = tuple(sites)
         return outlier_sites
 
     def _has_unchecked_count(self, update: AcceptedUpdate, block: str, settings: Settings) -> bool:

@@ -28,11 +28,18 @@ def collect_samples(updates: Iterable[AcceptedUpdate]) -> defaultdict[str, Block
     """Return the samples of `updates`, by block."""
     samples = defaultdict[str, BlockSamples](lambda: {quantity: {} for quantity in Quantity})
     for update in updates:
-        for block in update.example_counts:
-            for quantity, value in update.get_samples(block).items():
-                # A norm of 0 records that the site has weight in the block's parameters.
-                if value or (quantity is Quantity.NORM and block in update.norms):
-                    samples[block][quantity][update.site] = value
+        buffer_norms = {block: norm for block, norm in update.buffer_norms.items() if norm}
+        steps = dict.fromkeys(update.example_counts, update.step_count) if update.step_count else {}
+        quantities: dict[Quantity, Mapping[str, float]] = {
+            Quantity.NORM: update.norms,  # a norm of 0 shows that the site has weight in the delta
+            Quantity.BUFFER_NORM: buffer_norms,
+            Quantity.EXAMPLE_COUNT: update.example_counts,
+            Quantity.STEP_COUNT: steps,
+        }
+        site = update.site
+        for quantity, values in quantities.items():
+            for block, value in values.items():
+                samples[block][quantity][site] = value
     return samples
 
 
