@@ -40,4 +40,4 @@ optimizer, and no copy of the private blocks, which the prototype made.
   which a move of the state to another device changes too. The identity of `optimizer.state` alone is no better, because Accelerate's `prepare`
   reloads the same tensors. So both must have changed. A checkpoint that is copied into the existing tensors is not seen.
 
-**Tests.** `tests/torch_adapter/test_schedule_free.py`.
+**Tests.** `tests/torch_adapter/test_schedule_free*.py`.

@@ -7,16 +7,19 @@ import sys
 
 import pytest
 import torch
-import transformers
 from safetensors.torch import load_file
 from schedulefree import AdamWScheduleFree, AdamWScheduleFreeReference, ScheduleFreeWrapper
+from torch import distributed
+from torch.distributed.fsdp import fully_shard
 from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
 from blockfed.testing.faults.experiment import poll_until
 from blockfed.torch import StaleWeightsError, join_continuously
-from blockfed.torch.hugging_face import FederationCallback
+from blockfed.torch.arrays import get_local_values
+from blockfed.torch.naming import is_sharded_tensor
 from tests.torch_adapter.step_model import TIMEOUT
+from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_program_edits import (
     COUNTS,
     STEP_SIZE,
@@ -46,8 +49,17 @@ def create_trainer(earlier_step_count, momentum=0.9, is_wrapped=False):
 
 def train_round(model, optimizer, step_count):
     optimizer.train()
-    take_steps(model.weight, step_count, optimizer)
+    take_weight_steps(model, optimizer, step_count)
     optimizer.eval()
+
+
+def take_weight_steps(model, optimizer, step_count):
+    if not is_sharded_tensor(model.weight):
+        take_steps(model.weight, step_count, optimizer)
+        return
+    for _ in range(step_count):
+        model.weight.grad = -torch.ones_like(model.weight)
+        optimizer.step()
 
 
 @pytest.mark.parametrize(
@@ -86,17 +98,19 @@ def set_mode(optimizer, mode):
     getattr(optimizer, mode)()
 
 
+def enter_loop(model, directory, is_round):
+    if is_round:
+        return enter_round(model, directory)
+    return join_continuously(model, directory, COUNTS, timeout=TIMEOUT)
+
+
 def run_job(model, optimizer, directory, ending, step_mode, exit_mode):
     """Take 10 steps. The optimizer is in `step_mode` at each `finish_step`."""
     is_round = ending in ("submit", "sigterm")
-    block = join_continuously(model, directory, COUNTS, timeout=TIMEOUT)
-    with (
-        contextlib.suppress(SystemExit),
-        enter_round(model, directory) if is_round else block as site,
-    ):
+    with contextlib.suppress(SystemExit), enter_loop(model, directory, is_round) as site:
         for _ in range(10):
             optimizer.train()
-            take_steps(model.weight, 1, optimizer)
+            take_weight_steps(model, optimizer, 1)
             set_mode(optimizer, step_mode)
             site.finish_step(*[COUNTS] * is_round, example_count=1)
         set_mode(optimizer, exit_mode)
@@ -225,89 +239,39 @@ def test_replaced_optimizer_stays_in_evaluation_mode(tmp_path):
         assert torch.allclose(federation.commit_steps()["weight"], expected_steps, atol=0.01)
 
 
-class ConstantGradientModel(torch.nn.Module):
-    def __init__(self):
-        super().__init__()
-        self.weight = create_model(weight=(16, 16)).weight
-        self.local = torch.nn.Parameter(self.weight.detach().clone())
+def run_rank(rank, directory, site_directory, is_sharded, ending):
+    """The first job edits only the second rank's values, and the next one trains 10 steps."""
+    join_process_group(rank, directory)
+    model = create_model(weight=(16, 16), local=(16,))
+    if is_sharded:
+        fully_shard(model, mesh=distributed.init_device_mesh("cpu", (2,)))
+    optimizer = OPTIMIZERS["in_place"](model.parameters())
+    train_round(model, optimizer, 200)
 
-    def forward(self, inputs, labels):
-        return {"loss": -(self.weight + self.local).sum(), "logits": inputs}
+    def run_edited_job():
+        with enter_loop(model, site_directory, ending == "submit") as site:
+            optimizer.eval()
+            get_local_values(model.weight)[:rank] = 0
+            if ending == "submit":
+                site.submit(COUNTS)
 
-
-def run_trainer(model, output_directory, step_count, callbacks, is_resumed=False):
-    """The last step is followed by an evaluation and a checkpoint in evaluation mode."""
-    arguments = transformers.TrainingArguments(
-        output_directory,
-        use_cpu=True,
-        max_steps=step_count,
-        optim="schedule_free_adamw",
-        lr_scheduler_type="constant",
-        learning_rate=STEP_SIZE,
-        eval_strategy="steps",
-        eval_steps=50,
-        save_steps=50,
-        disable_tqdm=True,
-    )
-    rows = [{"inputs": torch.ones(1), "labels": 0}] * 8
-    trainer = transformers.Trainer(
-        model, arguments, train_dataset=rows, eval_dataset=rows, callbacks=callbacks
-    )
-    trainer.train(resume_from_checkpoint=is_resumed)
-    return trainer
+    optimizer.train()
+    with pytest.raises(ConfigurationError, match="before the edit"):
+        run_edited_job()
+    optimizer = OPTIMIZERS["in_place"](model.parameters())
+    train_round(model, optimizer, 200)
+    optimizer.train()
+    run_job(model, optimizer, site_directory, ending, "train", "eval")
+    distributed.destroy_process_group()
 
 
-class TrainingModeCallback(transformers.TrainerCallback):
-    def on_train_begin(self, *_, optimizer, **__):
-        optimizer.train()
+@pytest.mark.parametrize(("is_sharded", "ending"), [(True, "exit")])
+def test_ranks_read_the_mode_of_the_load(tmp_path, is_sharded, ending):
+    with EditFederation(tmp_path, create_trainer(0)[0], 1, PRIVATE_BLOCKS) as federation:
+        arguments = tmp_path, federation.site_directory, is_sharded, ending
+        torch.multiprocessing.spawn(run_rank, arguments, nprocs=2)
 
-    on_train_end = on_train_begin
-
-
-@pytest.mark.parametrize("resumed_mode", ["eval", "train"])
-def test_trainer_jobs_that_end_with_an_evaluation_equal_one_run(tmp_path, resumed_mode):
-    with EditFederation(tmp_path, ConstantGradientModel(), 1, PRIVATE_BLOCKS) as federation:
-        for step_count in (100, 150):
-            callbacks = [FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)]
-            if resumed_mode == "train":
-                callbacks.insert(0, TrainingModeCallback())
-            model, is_resumed = ConstantGradientModel(), step_count > 100
-            trainer = run_trainer(model, tmp_path / "output", step_count, callbacks, is_resumed)
-            trainer.optimizer.eval()
-            steps = federation.commit_steps()
-
-    start = (reference := ConstantGradientModel()).weight.detach().clone()
-    trainer = run_trainer(reference, tmp_path / "reference", 150, [])
-    assert torch.allclose(model.weight, reference.weight, atol=1e-5)
-    assert torch.allclose(model.local, reference.local, atol=1e-5)
-    set_mode(trainer.optimizer, resumed_mode)
-    assert torch.allclose(steps["weight"], (reference.weight - start) / STEP_SIZE, atol=0.05)
-
-
-class PruningCallback(transformers.TrainerCallback):
-    def on_train_end(self, *_, model, **__):
-        model.weight.data[0] = 0
-
-
-def test_trainer_sends_an_edit_after_its_last_evaluation_unchanged(tmp_path):
-    start = (model := ConstantGradientModel()).weight.detach().clone()
-    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
-        callback = FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)
-        run_trainer(model, tmp_path / "output", 50, [PruningCallback(), callback])
-
-        assert torch.allclose(federation.commit_steps()["weight"][0], -start[0] / STEP_SIZE)
-
-
-def test_resumed_trainer_with_a_final_edit_steps_forward(tmp_path):
-    committed_steps = []
-    with EditFederation(tmp_path, ConstantGradientModel(), 1, PRIVATE_BLOCKS) as federation:
-        for step_count in (100, 150):
-            callback = FederationCallback(federation.site_directory, COUNTS, timeout=TIMEOUT)
-            model, callbacks = ConstantGradientModel(), [PruningCallback(), callback]
-            run_trainer(model, tmp_path / "output", step_count, callbacks, step_count > 100)
-            committed_steps.append(federation.commit_steps()["weight"][1:].mean())
-
-    assert committed_steps[1] - committed_steps[0] == pytest.approx(25, abs=0.3)
+        assert torch.allclose(federation.commit_steps()["weight"], torch.tensor(5.5), atol=0.05)
 
 
 @pytest.mark.parametrize("extra_step_count", [0, 3])
