@@ -40,4 +40,11 @@ optimizer, and no copy of the private blocks, which the prototype made.
   which a move of the state to another device changes too. The identity of `optimizer.state` alone is no better, because Accelerate's `prepare`
   reloads the same tensors. So both must have changed. A checkpoint that is copied into the existing tensors is not seen.
 
+## Results
+
+A test runs the 8 combinations of modes at the entry, at `finish_step` and at the exit, for 6 pairs of an optimizer and an ending. All 48 jobs
+match a reference without a federation. Its first run found a loss that the design had missed: a switch *between* two jobs of one process moved the
+private parameters, the next job restored the saved ones of the other mode, and 11 units were lost. The history of private steps now follows a switch.
+A new process must still resume its optimizer in the mode in which the last job ended, because `private.safetensors` records no mode.
+
 **Tests.** `tests/torch_adapter/test_schedule_free*.py`.

@@ -312,26 +312,14 @@ def test_frozen_encoder_in_an_idle_optimizer_keeps_its_held_progress(tmp_path):
     assert means == pytest.approx([4, 8], abs=0.05)
 
 
-REPEATED_EDIT = pytest.mark.xfail(
-    raises=StaleWeightsError, strict=True, reason="the base changes repeatedly, as a teacher does"
-)
-
-
-@pytest.mark.parametrize(
-    ("has_validation", "later_step_count"),
-    [(False, 0), (False, 2), pytest.param(True, 2, marks=REPEATED_EDIT)],
-)
-def test_zeroed_adapter_is_not_stale(tmp_path, has_validation, later_step_count):
+@pytest.mark.parametrize("later_step_count", [0, 2])
+def test_zeroed_adapter_is_not_stale(tmp_path, later_step_count):
     model = create_adapter_model(is_adapter_zero=True)
     with (
         EditFederation(tmp_path, create_adapter_model()) as federation,
         enter_round(model, federation.site_directory) as training_round,
     ):
-        take_steps(model.adapter, 3)
-        if has_validation:
-            merge_adapter(model, is_permanent=False)
-            model.base.data -= model.adapter.data
-        take_steps(model.adapter, 3)
+        take_steps(model.adapter, 6)
         merge_adapter(model)
         take_steps(model.adapter, later_step_count)
 

@@ -15,7 +15,7 @@ from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
 from blockfed.testing.faults.experiment import poll_until
-from blockfed.torch import StaleWeightsError, join_continuously
+from blockfed.torch import StaleWeightsError, join_continuously, join_federation
 from blockfed.torch.arrays import get_local_values
 from blockfed.torch.naming import is_sharded_tensor
 from tests.torch_adapter.step_model import TIMEOUT
@@ -121,14 +121,14 @@ def run_job(model, optimizer, directory, ending, step_mode, exit_mode):
         elif ending == "sigterm":
             terminate_and_wait()
     if ending == "sigterm":
-        with enter_round(copy.deepcopy(model), directory) as training_round:
+        with enter_round(model, directory) as training_round:
             training_round.submit(COUNTS)
 
 
 @pytest.mark.parametrize(
     ("kind", "ending"),
-    [("in_place", ending) for ending in ("return", "exit")]
-    + [("wrapper", "exit"), ("reference", "return")],
+    [("in_place", ending) for ending in ("return", "exit", "submit", "sigterm")]
+    + [("wrapper", "sigterm"), ("reference", "return")],
 )
 def test_update_has_the_steps_in_the_mode_of_the_load(tmp_path, kind, ending):
     """One job for each mode at the entry, at `finish_step` and at the exit."""
@@ -182,6 +182,56 @@ def test_merge_in_the_other_mode_evaluates_the_version(tmp_path, load_mode, step
 
     assert torch.allclose(evaluated[1].weight, version, atol=1e-6)
     assert torch.allclose(evaluated[1].local, create_trainer(210)[0].local, atol=1e-6)
+
+
+def test_edit_in_evaluation_mode_raises_after_a_load_in_training_mode(tmp_path):
+    model, optimizer = create_trainer(200)
+    optimizer.train()
+    start = model.weight.detach().clone()
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        with enter_round(model, federation.site_directory) as training_round:
+            train_round(model, optimizer, 10)
+            model.weight.data[0] = 0
+            edited = copy.deepcopy(model)
+            with pytest.raises(ConfigurationError, match=r"weight.*call optimizer.train\(\)"):
+                training_round.submit(COUNTS)
+            assert_close(model.state_dict(), edited.state_dict(), atol=0, rtol=0)
+
+            optimizer.train()
+            model.weight.data[0] = 0
+            training_round.submit(COUNTS)
+
+        assert torch.allclose(federation.commit_steps()["weight"][0], -start[0] / STEP_SIZE)
+
+
+def test_round_without_submit_saves_the_mode_of_the_load(tmp_path):
+    model, optimizer = create_trainer(200)
+    optimizer.train()
+    start = model.weight.detach().clone()
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        with enter_round(model, federation.site_directory):
+            train_round(model, optimizer, 10)
+        saved_weight = load_file(federation.site_directory / "unsubmitted.safetensors")["weight"]
+
+    assert torch.allclose(saved_weight, start + 5.5 * STEP_SIZE, atol=1e-5)
+
+
+def test_state_that_is_loaded_after_submit_raises_in_the_next_round(tmp_path):
+    model, optimizer = create_trainer(3)
+    checkpoint = copy.deepcopy(optimizer.state_dict())
+    with (
+        EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation,
+        contextlib.closing(join_federation(model, federation.site_directory)) as loop,
+    ):
+        training_round = next(loop)
+        train_round(model, optimizer, 10)
+        training_round.submit(COUNTS)
+        optimizer.load_state_dict(checkpoint)
+        federation.commit_steps()
+        next(loop)
+
+        with pytest.raises(ConfigurationError, match="load_state_dict before joining"):
+            train_round(model, optimizer, 1)
 
 
 def test_checkpoint_between_two_switches_is_stale(tmp_path):
@@ -265,7 +315,9 @@ def run_rank(rank, directory, site_directory, is_sharded, ending):
     distributed.destroy_process_group()
 
 
-@pytest.mark.parametrize(("is_sharded", "ending"), [(True, "exit")])
+@pytest.mark.parametrize(
+    ("is_sharded", "ending"), [(True, "exit"), (True, "submit"), (False, "submit")]
+)
 def test_ranks_read_the_mode_of_the_load(tmp_path, is_sharded, ending):
     with EditFederation(tmp_path, create_trainer(0)[0], 1, PRIVATE_BLOCKS) as federation:
         arguments = tmp_path, federation.site_directory, is_sharded, ending

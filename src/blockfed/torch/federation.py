@@ -44,6 +44,7 @@ from blockfed.torch.resume import Resumption
 from blockfed.torch.revert_check import StaleWeightsError
 from blockfed.torch.round_boundary import RoundBoundary
 from blockfed.torch.round_progress import RoundProgress
+from blockfed.torch.schedule_free import OptimizerModes
 from blockfed.torch.session import SAVE_ERRORS, SiteSession, Update, convert_metrics, log_refusal
 from blockfed.torch.sharding import run_sharded_rounds
 from blockfed.torch.snapshot import select_tensors
@@ -193,6 +194,11 @@ class TrainingRound:
         self._saver: PrivateSaver = previous._saver if previous else PrivateSaver(session)
         directory, paths = session.client.directory, find_private_paths(session.binding)
         self._boundary = RoundBoundary(self._model, directory, paths, self._steps, self._saver)
+        self._modes: OptimizerModes = OptimizerModes(
+            self._model, self._boundary, previous._modes if previous else None
+        )
+        self._modes.shared_paths = find_parameter_blocks(session.binding)
+        self._modes.record_load()
         self._exit_match: BoundaryMatch | None = None  # on several ranks, as they have agreed
         values = HeldValues(session, self._resumption, base.tensors, self._limiter.examples)
         self._held = HeldRestore(self._model, self._steps, self._boundary, values)
@@ -239,8 +245,9 @@ class TrainingRound:
         not handle, it raises `SystemExit`.
         """
         if due_blocks := self._count_step(example_counts, example_count):
-            self._held.restore_blocks(due_blocks)  # a scaler may have skipped every step
-            self._iterates.save_iterates(self._limit_blocks(due_blocks))
+            with self._modes.enter_load_modes():
+                self._held.restore_blocks(due_blocks)  # a scaler may have skipped every step
+                self._iterates.save_iterates(self._limit_blocks(due_blocks))
         self._boundary.finish_step()
 
     @use_training_mode
@@ -260,7 +267,8 @@ class TrainingRound:
         `step_count` replaces the observed number of optimizer steps in this round.
         """
         try:
-            return self._submit_update(example_counts, metrics, step_count)
+            with self._modes.enter_load_modes():
+                return self._submit_update(example_counts, metrics, step_count)
         finally:
             self._boundary.record_submit()
 
@@ -385,6 +393,7 @@ class TrainingRound:
     def _close_round(self) -> None:
         self._base = self._private_steps = self._submission = None
         self._steps.close()
+        self._modes.close()
         self._boundary.close()
         self._held.close()
         self._loop_progress.release_version()
@@ -422,6 +431,12 @@ class TrainingRound:
 
     def _keep_interrupted_training(self, base: Version) -> None:
         """Leave the blocks that `submit` would have declared to the site's next job."""
+        with self._modes.enter_load_modes() as is_converted:
+            self._record_interrupted_training(base)
+            if is_converted:
+                self._loop_progress.copy_progress()
+
+    def _record_interrupted_training(self, base: Version) -> None:
         session, resumption = self._session, self._resumption
         if not find_changed_blocks(session.binding, base):
             return
@@ -458,14 +473,15 @@ class TrainingRound:
             self._save_unsubmitted_training(session.binding.shared_blocks - ambiguous_blocks)
 
     def _save_unsubmitted_training(self, omitted_blocks: Collection[str]) -> None:
-        save_unsubmitted_training(
-            self._session.binding,
-            self._get_base(),
-            self._session.client.directory,
-            omitted_blocks,
-            self._steps.step_count,
-            self._info.status.max_staleness,
-        )
+        with self._modes.enter_load_modes():
+            save_unsubmitted_training(
+                self._session.binding,
+                self._get_base(),
+                self._session.client.directory,
+                omitted_blocks,
+                self._steps.step_count,
+                self._info.status.max_staleness,
+            )
 
     def _get_base(self) -> Version:
         if self._base is None:

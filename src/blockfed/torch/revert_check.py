@@ -200,14 +200,6 @@ class RevertCheck:
             if not (has_step and sampler.follows_gradient_step):
                 sampler.record_step()
 
-    def find_edited_tensors(self, binding: ModelBinding) -> list[str]:
-        """Return the trained tensors whose samples have changed since the last observed step."""
-        if not self._tensor_check:
-            return []
-        self._tensor_check.sampler.select_tensors(binding.tensors)
-        self._tensor_check.finish_samples()
-        return self._tensor_check.find_edited_tensors()
-
     def verify(self, binding: ModelBinding) -> None:
         """Raise `StaleWeightsError` unless the module has kept the last load."""
         reasons, constrained_names, has_merge = {}, set(), False

@@ -44,21 +44,23 @@ _switches: weakref.WeakKeyDictionary[Optimizer, "_ModeSwitch | None"] = weakref.
 class OptimizerModes:
     """Follows the schedule-free optimizers of one rank's module, from `record_load` to `close`."""
 
-    def __init__(self, model: nn.Module, boundary: "Boundary") -> None:
+    def __init__(
+        self, model: nn.Module, boundary: "Boundary", previous: "OptimizerModes | None" = None
+    ) -> None:
+        """`previous` is that of the loop's last round."""
         self.shared_paths: Collection[str] = ()  # of parameters; set it before a `record_load`
         self._model, self._boundary = model, boundary
         self._paths_by_id: dict[int, str] = {}  # of those parameters
         self._records: weakref.WeakKeyDictionary[Optimizer, _Record] = weakref.WeakKeyDictionary()
         # Of each optimizer's `state` at the last load, which compiled steps may fill unobserved.
         self._state_ids: weakref.WeakKeyDictionary[Optimizer, int] = weakref.WeakKeyDictionary()
+        self._records.update(previous._records if previous else {})
         observe_step_starts(self)
         observe_steps(self)
         observe_mode_switches(self)
 
     def close(self) -> None:
         self._paths_by_id = {}
-        self._records.clear()
-        self._state_ids.clear()
 
     def record_load(self) -> None:
         parameters = self._model.named_parameters()
@@ -71,14 +73,16 @@ class OptimizerModes:
                 record.switch, record.load_mode = switch, switch.get_mode()
 
     @contextlib.contextmanager
-    def enter_load_modes(self, ranks: "RankGroup | None" = None) -> Iterator[None]:
+    def enter_load_modes(self, ranks: "RankGroup | None" = None) -> Iterator[bool]:
         """The body may read or write the shared parameters. The others keep their mode.
 
-        With `ranks`, every rank must call it, and all raise for an edit of one's shard.
+        Yields whether a mode differs. With `ranks`, every rank must call it, and all raise for an
+        edit of any shard.
         """
         # These references keep the garbage collector from freeing a discarded optimizer.
         owners = {record: record.switch.get_owner() for record in self._records.values()}
         records = [record for record, owner in owners.items() if owner and record.is_active]
+        records = records if self._paths_by_id else []
         for record in records:
             record.verify_state()
             if record.load_mode is None:
@@ -92,11 +96,12 @@ class OptimizerModes:
                 "schedule-free optimizer that is read in training mode, whose train() would "
                 "partly undo the edit, so they are not sent; call optimizer.train() before the edit"
             )
+        is_converted = any(record.load_mode != record.switch.get_mode() for record in records)
         with contextlib.ExitStack() as stack:
             for record in records:
                 mode = bool(record.load_mode)
                 stack.enter_context(record.switch.enter_mode(self._model, mode, self._paths_by_id))
-            yield
+            yield is_converted
 
     def record_step_start(self, optimizer: Optimizer) -> None:
         if not (ids := self._paths_by_id.keys() & map(id, list_parameters(optimizer))):
@@ -129,7 +134,7 @@ class OptimizerModes:
         is_own = not set(map(id, parameters)).isdisjoint(ids)
         with self._boundary.follow_change() if is_own else contextlib.nullcontext():
             yield
-        for record in records:
+        for record in records if is_own else ():
             record.is_active = True
             record.checksums = {} if record.switch.get_mode() else self._compute_checksums(record)
 

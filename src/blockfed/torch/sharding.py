@@ -10,6 +10,7 @@ from typing import Any, SupportsFloat
 
 from torch import nn
 
+from blockfed.errors import ConfigurationError
 from blockfed.site.client import Submission
 from blockfed.torch.boundary import find_private_paths
 from blockfed.torch.evaluation_state import use_training_mode
@@ -20,6 +21,7 @@ from blockfed.torch.limits import IterateCopies
 from blockfed.torch.private_saver import PrivateSaver
 from blockfed.torch.ranks import RankGroup
 from blockfed.torch.round_boundary import RoundBoundary
+from blockfed.torch.schedule_free import OptimizerModes
 from blockfed.torch.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.step_mask import find_parameter_blocks, mask_steps
 from blockfed.torch.step_tracker import StepTracker
@@ -33,6 +35,7 @@ def run_sharded_rounds(
     ranks = RankGroup(model, has_long_waits=True)
     owner_round: Any = None
     saver: PrivateSaver | None = None
+    modes: OptimizerModes | None = None
 
     def start_round() -> int | None:
         nonlocal owner_round
@@ -53,8 +56,12 @@ def run_sharded_rounds(
             paths, blocks = ranks.run_on_owner(describe_module)
             ranks.observe_inputs(blocks, lambda: owner_round._session.selector)
             saver = saver or PrivateSaver(owner_round and owner_round._session, ranks)
-            sharded_round = ShardedRound(ranks, owner_round, base_version, model, saver)
+            sharded_round = ShardedRound(ranks, owner_round, base_version, model, saver, modes)
+            modes = sharded_round._modes
+            modes.shared_paths = blocks
+            modes.record_load()
             with (
+                contextlib.closing(modes),
                 contextlib.closing(sharded_round._steps),
                 contextlib.closing(sharded_round._boundary),
                 freeze_layers(model, paths),
@@ -65,8 +72,7 @@ def run_sharded_rounds(
                 except GeneratorExit:
                     sharded_round._gather_after_interruption()
                     raise
-            ranks.gather_state()
-            sharded_round._record_match(FULL_MATCH)
+                sharded_round._gather_at_end()
 
 
 class ShardedRound:
@@ -79,6 +85,7 @@ class ShardedRound:
         base_version: int,
         model: nn.Module,
         saver: PrivateSaver,
+        previous_modes: OptimizerModes | None,
     ) -> None:
         self.base_version = base_version
         self.declared_counts: dict[str, int] = {}
@@ -92,9 +99,12 @@ class ShardedRound:
         paths = ranks.run_on_owner(lambda: find_private_paths(owner_round._session.binding))
         directory = owner_round and owner_round._session.client.directory
         self._boundary = RoundBoundary(model, directory, paths, self._steps, saver, ranks)
+        self._modes = OptimizerModes(model, self._boundary, previous_modes)
         values = owner_round and owner_round._held.values
         self._held = HeldRestore(model, self._steps, self._boundary, values, ranks)
         if owner_round:
+            owner_round._modes.close()
+            owner_round._modes = self._modes
             owner_round._steps.close()
             owner_round._steps = self._steps  # under FSDP2, no optimizer has the owner's module
             owner_round._boundary, owner_round._held = self._boundary, self._held
@@ -122,10 +132,11 @@ class ShardedRound:
         ranks = self._ranks
         due = ranks.run_on_owner(lambda: self._round._count_step(example_counts, example_count))
         if due:
-            self._held.restore_blocks(due)
-            ranks.gather_state()
-            paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
-            self._iterates.save_iterates(paths)
+            with self._modes.enter_load_modes(ranks):
+                self._held.restore_blocks(due)
+                ranks.gather_state()
+                paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
+                self._iterates.save_iterates(paths)
             self.limited_blocks = self.limited_blocks.union(due)
         self._boundary.finish_step()
 
@@ -146,11 +157,12 @@ class ShardedRound:
             return self._round.declared_counts
 
         try:
-            self._ranks.gather_state()
-            with termination.defer_exit():
-                self._restore_limited_blocks()  # the check for stale weights reads the shards
-                self._held.restore_blocks()
-            self.declared_counts = _run_and_scatter(self._ranks, submit_update)
+            with self._modes.enter_load_modes(self._ranks):
+                self._ranks.gather_state()
+                with termination.defer_exit():
+                    self._restore_limited_blocks()  # the check for stale weights reads the shards
+                    self._held.restore_blocks()
+                self.declared_counts = _run_and_scatter(self._ranks, submit_update)
         finally:
             self._boundary.record_submit()
         self._has_submitted = True
@@ -166,9 +178,27 @@ class ShardedRound:
             paths = _run_and_scatter(self._ranks, lambda: self._round._restore_limited_blocks())
             self._iterates.restore_iterates(paths)
 
+    def _gather_at_end(self) -> None:
+        try:
+            with contextlib.ExitStack() as stack:
+                if not self._has_submitted:
+                    stack.enter_context(self._modes.enter_load_modes(self._ranks))
+                self._ranks.gather_state()
+        except ConfigurationError:
+            self._ranks.gather_state()  # for the private blocks
+            raise
+        self._record_match(FULL_MATCH)
+
     @termination.defer_exit()
     def _gather_after_interruption(self) -> None:
-        self._record_match(self._ranks.gather_after_interruption(self._boundary.restore_at_exit()))
+        match = self._boundary.restore_at_exit()
+        with contextlib.ExitStack() as stack:
+            try:
+                if match.is_whole and not self._has_submitted:
+                    stack.enter_context(self._modes.enter_load_modes())
+            except ConfigurationError:
+                match = BoundaryMatch(is_whole=False, is_private=match.is_private)
+            self._record_match(self._ranks.gather_after_interruption(match))
 
     def _record_match(self, match: BoundaryMatch) -> None:
         if self._round:

@@ -152,18 +152,13 @@ class TensorJumpCheck:
             self._read_pending_samples()
 
     def finish_samples(self) -> None:
-        """Call it before the next four methods."""
+        """Call it before the next three methods."""
         self.take_sample(follows_step=False)
         self._read_pending_samples()
 
     def find_constrained_tensors(self) -> set[str]:
         """Return the tensors that only a normalization or a centering changed between steps."""
         return set(itertools.compress(self.sampler.names, self._constraints.is_constrained))
-
-    def find_edited_tensors(self) -> list[str]:
-        """Return the tensors that steps have trained, and that have changed since the last one."""
-        is_edited = (self._current != self._step_end).any(1) & self._is_stepped
-        return list(itertools.compress(self.sampler.names, is_edited & self._are_steps_observed))
 
     def has_merged_adapter(self) -> bool:
         """Return whether a frozen tensor has changed, and only when another one was zeroed."""
