@@ -56,3 +56,37 @@ Retention kept 33 versions only while one of the last 33 had a report. A federat
 back to S + 1 versions before each evaluation. The flag now stays set. The first reports can still be too late, by over S
 rounds: before them nothing distinguishes the federation from one that never evaluates, where 20 more versions of 2.4 GB
 would cost 48 GB.
+
+## A discarded version, a revoked site and a wrong unit
+
+After a rollback for a hospital's withdrawal, `--best` still returned the version with its update. A site that reported
+80 and 79 percent also outvoted three that reported 0.60 and 0.90, even after its revocation. Both were reproduced on a
+cluster. The options were compared by reasoning, and the constants were not tuned.
+
+Filtering at the operator alone fails for both: retention uses the same means, so the wrong version displaces the right
+one, which is deleted 33 rounds later.
+
+| Lineage | Fault |
+|---|---|
+| Only versions since the last rollback | Loses the ancestors, and every restore is a rollback |
+| Walk the records at each use | One read for each version of the history, after every failover. It remains for leaders of 0.3.1. |
+| A set of discarded numbers | A rollback to a discarded version makes it an ancestor again |
+| Each rollback's source, in the state (chosen) | An older history is indexed once, within 0.5 s of each commit |
+
+The ledgers' means are immutable, so the leader now computes a version's means from its reports, and caches them by the set
+of revoked sites. That reads up to 33 ledgers for each retained version. A commit waits 0.5 s for them, and keeps the
+previous best versions until all are read. A version that was deleted before a revocation cannot return.
+
+| Another unit | Fault |
+|---|---|
+| The median, or mean ranks | Changes the result of every honest federation, and ignores the example counts |
+| Refuse a score above 1 | Breaks federations in which all sites report percentages |
+| Omit any value 20 times from the median | Hides an honest accuracy of 0.02, or an error of 0.001 |
+| Scores split at 1, by majority; other values only above 1 and 20 medians (chosen) | Two units that both stay below 1 are not told apart, nor is a unit beside zeros only |
+
+Our first rule omitted outliers and stopped there. It would have selected a version whose RMSE was 50 at one site, because
+that value looks like another unit. A unit applies to every version, so `--best` raises if the site counts in another
+version and the omission decides. We also first counted a score of 0 as a fraction; the values 60, 90, 0 and 0.8 then lost both percentages.
+
+An untrained block is found by the digests of its parameters' chunks. Its revision would miss a rollback to version 0, and a
+block whose buffers alone have advanced.

@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from blockfed.aggregation.evaluation_means import summarize_reports
+from blockfed.aggregation.evaluation_means import find_outlier_sites, summarize_reports
 from blockfed.model.evaluation import EvaluationReport
 
 
@@ -45,13 +45,33 @@ def test_report_of_a_large_site_counts_with_a_limited_weight(count, weight):
     assert summary.mean == pytest.approx(0.604, abs=1e-3)
 
 
-@pytest.mark.parametrize("feature_level", [2, 3])
-def test_omitted_reports_are_stored_only_from_feature_level_3(feature_level):
+def test_omitted_reports_are_counted():
     reports = [
         EvaluationReport(site=str(i), version_number=0, example_count=count, metrics={"auc": 0.5})
         for i, count in enumerate([20, 20, 20, 50_000])
     ]
 
-    fields = summarize_reports(reports, 200, feature_level)["auc"].model_dump()
+    assert summarize_reports(reports, 200)["auc"].omitted_site_count == 1
 
-    assert fields.get("omitted_site_count") == (1 if feature_level == 3 else None)
+
+@pytest.mark.parametrize(
+    ("name", "values", "outliers"),
+    [
+        ("accuracy", [0.6, 0.9, 0], [80]),
+        ("accuracy", [0.6, 0.9], [5, 80]),
+        ("accuracy", [60, 90, 0], [0.8]),
+        ("accuracy", [0.001, 0.002, 1.0000001], []),
+        ("bleu", [0.5, 3, 4], []),
+        ("psnr", [0.5, 30, 40], []),
+        ("mae", [2, 3], [2500]),
+        ("mae", [0, 0, 3], []),
+        ("error", [0.001, 0.002, 0.5], []),
+        ("loss", [0.1, 0.1, 500], []),
+    ],
+)
+def test_only_values_in_another_unit_are_outliers(name, values, outliers):
+    values_by_site = {str(index): value for index, value in enumerate(values + outliers)}
+
+    sites = find_outlier_sites(name, values_by_site)
+
+    assert sorted(values_by_site[site] for site in sites) == outliers

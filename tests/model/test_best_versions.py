@@ -70,7 +70,9 @@ def test_regressions_count_significantly_worse_versions(means, example_count, ex
     recent = {}
     for name, values in means.items():
         for number, mean in enumerate(values):
-            recent.setdefault(number, {})[name] = MetricSummary().add_value(mean, example_count)
+            recent.setdefault(number, {})[name] = MetricSummary().add_values(
+                [(mean, example_count)]
+            )
 
     regressions = compute_regressions({}, recent)
 

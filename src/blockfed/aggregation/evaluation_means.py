@@ -1,10 +1,12 @@
 """The means of the sites' evaluations, whose example counts are limited like those of updates."""
 
 import math
+import statistics
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Container, Iterable, Mapping
 
 from blockfed.aggregation.norm_guard import CountLimit, compute_median, is_count_implausible
+from blockfed.model.best_versions import is_loss_metric, is_score_metric
 from blockfed.model.evaluation import (
     MAX_METRICS_PER_VERSION,
     EvaluationReport,
@@ -12,6 +14,9 @@ from blockfed.model.evaluation import (
     MetricSummary,
     Summaries,
 )
+
+MAX_FRACTION = 1.001  # allows for rounding
+MAX_SCALE_RATIO = 20  # of a value to the sites' median
 
 
 def group_by_metric(reports: Iterable[EvaluationReport]) -> dict[str, list[EvaluationReport]]:
@@ -27,24 +32,47 @@ def _compute_count_limit(counts: Collection[int], max_count_ratio: float) -> flo
     return CountLimit(counts, median, max_count_ratio).compute_limit() if median else math.inf
 
 
+def find_outlier_sites(metric_name: str, values: Mapping[str, float]) -> set[str]:
+    """Return the sites whose value has another scale than most, as a percentage among fractions."""
+    magnitudes = [abs(value) for value in values.values() if value]
+    if not magnitudes or is_loss_metric(metric_name):
+        return set()
+    median = statistics.median_low(magnitudes)
+    if not is_score_metric(metric_name):
+        limit = max(MAX_FRACTION, MAX_SCALE_RATIO * median)
+        return {site for site, value in values.items() if abs(value) > limit}
+    percent_sites = {site for site, value in values.items() if value > MAX_FRACTION}
+    if 2 * len(percent_sites) <= len(magnitudes):  # 0 is the same in both units
+        return percent_sites
+    fraction_sites = {site for site, value in values.items() if 0 < value <= MAX_FRACTION}
+    return fraction_sites if median > MAX_SCALE_RATIO else set()
+
+
+def _summarize_metric(
+    name: str, reports: Collection[EvaluationReport], max_count_ratio: float
+) -> MetricSummary:
+    counts = [report.example_count for report in reports]
+    limit = _compute_count_limit(counts, max_count_ratio)
+    largest_count = max(count for count in counts if count <= limit)
+    samples = {
+        report.site: (report.metrics[name], int(min(report.example_count, limit)))
+        for report in reports
+        if not is_count_implausible(report.example_count, largest_count, 1, max_count_ratio)
+    }
+    empty = MetricSummary(omitted_site_count=len(counts) - len(samples))
+    if outliers := find_outlier_sites(name, {site: value for site, (value, _) in samples.items()}):
+        mean = empty.add_values(samples.values()).mean
+        empty = empty.replace(outlier_sites=tuple(sorted(outliers)), mean_with_outliers=mean)
+    return empty.add_values(sample for site, sample in samples.items() if site not in outliers)
+
+
 def summarize_reports(
-    reports: Iterable[EvaluationReport], max_count_ratio: float, feature_level: int = 1
+    reports: Iterable[EvaluationReport], max_count_ratio: float, revoked_sites: Container[str] = ()
 ) -> Summaries:
     """Return the means of all `reports` on one version, for the metrics with the most sites."""
-    groups, summaries = group_by_metric(reports), {}
-    for name in sorted(groups, key=lambda name: -len(groups[name]))[:MAX_METRICS_PER_VERSION]:
-        counts = [report.example_count for report in groups[name]]
-        limit = _compute_count_limit(counts, max_count_ratio)
-        largest_count = max(count for count in counts if count <= limit)
-        summary = MetricSummary()
-        for report in groups[name]:
-            count = report.example_count
-            if not is_count_implausible(count, largest_count, 1, max_count_ratio):
-                summary = summary.add_value(report.metrics[name], int(min(count, limit)))
-        if feature_level >= 3:
-            summary = summary.replace(omitted_site_count=len(counts) - summary.site_count)
-        summaries[name] = summary
-    return summaries
+    groups = group_by_metric(report for report in reports if report.site not in revoked_sites)
+    names = sorted(groups, key=lambda name: -len(groups[name]))[:MAX_METRICS_PER_VERSION]
+    return {name: _summarize_metric(name, groups[name], max_count_ratio) for name in names}
 
 
 def add_reports(
@@ -52,7 +80,7 @@ def add_reports(
     new_reports: Collection[EvaluationReport],
     committed_reports: Iterable[EvaluationReport],
     max_count_ratio: float,
-    feature_level: int,
+    revoked_sites: Container[str] = (),
 ) -> Evaluations:
     """Return `evaluations` with `new_reports`, and with new means of the versions that they name.
 
@@ -61,11 +89,11 @@ def add_reports(
     reports_by_version = defaultdict(list)
     for report in (*committed_reports, *new_reports):
         reports_by_version[report.version_number].append(report)
-    summaries = {
-        number: summarize_reports(reports_by_version[number], max_count_ratio, feature_level)
-        for number in sorted({report.version_number for report in new_reports})
-    }
-    return Evaluations(reports=tuple(new_reports), summaries=evaluations.summaries | summaries)
+    summaries = dict(evaluations.summaries)
+    for number in sorted({report.version_number for report in new_reports}):
+        means = summarize_reports(reports_by_version[number], max_count_ratio, revoked_sites)
+        summaries[number] = {name: mean.remove_outlier_fields() for name, mean in means.items()}
+    return Evaluations(reports=tuple(new_reports), summaries=summaries)
 
 
 def extend_summaries(summaries: Summaries, reports: Iterable[EvaluationReport]) -> Summaries:
@@ -73,7 +101,6 @@ def extend_summaries(summaries: Summaries, reports: Iterable[EvaluationReport]) 
     summaries = dict(summaries)
     for name, group in group_by_metric(reports).items():
         if name in summaries or len(summaries) < MAX_METRICS_PER_VERSION:
-            for report in group:
-                summary = summaries.get(name, MetricSummary())
-                summaries[name] = summary.add_value(report.metrics[name], report.example_count)
+            samples = [(report.metrics[name], report.example_count) for report in group]
+            summaries[name] = summaries.get(name, MetricSummary()).add_values(samples)
     return summaries

@@ -135,6 +135,10 @@ def show_version(
             f"The means of {format_names(names)} omit a report with an implausible example count. "
             "If a site is that large, raise rounds.max_count_ratio."
         )
+    for name, metric in evaluation.items():
+        if metric.outlier_sites:
+            sites = format_names(metric.outlier_sites)
+            console.print(f"The mean of {name!r} omits the values of {sites} for their scale.")
 
 
 def compare_versions(
@@ -190,6 +194,7 @@ def export_version(
         number = export(path, number, timeout=timeout, on_progress=on_progress)
         digest = operator.get_record(number, timeout).digest
         evaluation = operator.get_evaluation(number, timeout)
+        untrained_blocks = operator.list_untrained_blocks(number, timeout)
     text = f"Wrote version {number} to {path}. Its digest is {digest}."
     if best is not None and (summary := evaluation.get(best)):
         text += (
@@ -197,7 +202,7 @@ def export_version(
             f"{summary.example_count:,} examples."
         )
     result = {"version_number": number, "digest": digest, "path": path, "evaluation": evaluation}
-    print_result(result, text, as_json)
+    print_result(result | {"untrained_blocks": untrained_blocks}, text, as_json)
 
 
 def roll_back(
@@ -247,6 +252,8 @@ def _format_evaluation(row: EvaluationRow) -> tuple[object, ...]:
         "best": row.is_best,
         "few sites": not row.is_comparable,
         f"{row.omitted_site_count} omitted for the example count": row.omitted_site_count,
+        f"{format_names(row.outlier_sites)} omitted for the scale": row.outlier_sites,
+        "rolled back": row.is_discarded,
         "deleted": not row.is_retained,
     }
     text = ", ".join(note for note, applies in notes.items() if applies)

@@ -64,6 +64,11 @@ def is_loss_metric(metric_name: str) -> bool:
     return not LOSS_WORDS.isdisjoint(_split_words(metric_name))
 
 
+def is_score_metric(metric_name: str) -> bool:
+    """Return whether the metric is at most 1, or 100 in percent."""
+    return list_directions(metric_name) == (1,) and _split_words(metric_name)[-1] != "psnr"
+
+
 def group_by_metric(summaries: Mapping[int, Summaries]) -> dict[str, MetricSeries]:
     series: dict[str, MetricSeries] = defaultdict(dict)
     for number in sorted(summaries):

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from functools import cached_property
 from typing import Annotated, Self
 
-from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Record
 
 EVALUATION_WINDOW = 32  # only this many of the latest versions accept reports
 # A report can arrive after the next ledger was built, and then waits for the one after it.
@@ -36,12 +36,21 @@ class MetricSummary(Record):
     site_count: int = 0
     # Reports with an implausible count, which are not in the other fields. From feature level 3.
     omitted_site_count: Annotated[int, OMIT_IF_EMPTY] = 0
+    # Sites whose value has another scale, and the mean with them. Neither is stored in a ledger.
+    outlier_sites: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
+    mean_with_outliers: Annotated[float | None, OMIT_IF_NONE] = None
 
-    def add_value(self, value: float, example_count: int) -> Self:
-        total_count = self.example_count + example_count
-        share = example_count / total_count
-        mean = self.mean * (1 - share) + value * share
-        return self.replace(mean=mean, example_count=total_count, site_count=self.site_count + 1)
+    def add_values(self, samples: Iterable[tuple[float, int]]) -> Self:
+        """Return the summary with one more site for each value and example count."""
+        mean, total_count, site_count = self.mean, self.example_count, self.site_count
+        for value, example_count in samples:
+            total_count, site_count = total_count + example_count, site_count + 1
+            share = example_count / total_count
+            mean = mean * (1 - share) + value * share
+        return self.replace(mean=mean, example_count=total_count, site_count=site_count)
+
+    def remove_outlier_fields(self) -> Self:
+        return self.replace(outlier_sites=(), mean_with_outliers=None)
 
 
 Summaries = dict[str, MetricSummary]  # by metric name

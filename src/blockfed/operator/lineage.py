@@ -2,13 +2,16 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate, Ledger
+from blockfed.model.schema import TensorKind
 from blockfed.model.version import VersionRecord
 from blockfed.operator.session import OperatorSession
+from blockfed.protocol.operators import ClusterStatus
 
 
 @dataclass(frozen=True)
@@ -63,6 +66,42 @@ def walk_lineage(
             blocks = blocks - {block.name for block in extension.blocks}
         if blocks and number > 0:
             pending_blocks[number - 1] |= blocks
+
+
+def find_discarded_versions(
+    operator: OperatorSession,
+    status: ClusterStatus,
+    numbers: Collection[int],
+    timeout: float | None,
+) -> frozenset[int]:
+    """Return the `numbers` from which the latest version does not descend."""
+    if status.rollbacks:
+        return frozenset(filter(status.rollbacks.is_discarded, numbers))
+    remaining_numbers, number = set(numbers) - {0}, status.latest.number
+    while remaining_numbers and number >= min(remaining_numbers):
+        remaining_numbers.discard(number)
+        record = operator.find_record(number, timeout)
+        source = record.manifest.rollback_of if record else None
+        number = number - 1 if source is None else source
+    return frozenset(remaining_numbers)
+
+
+def list_untrained_blocks(
+    operator: OperatorSession, layout: Layout, record: VersionRecord, timeout: float | None
+) -> list[str]:
+    """Return the blocks whose trainable parameters all have their initial values in `record`."""
+    manifest, names = record.manifest, []
+    first_numbers = {b.name: e.version_number for e in manifest.extensions for b in e.blocks}
+    first_records = {n: operator.find_record(n, timeout) for n in {0, *first_numbers.values()}}
+    for name, block in layout.select_extensions(manifest.extensions).blocks.items():
+        indexes = [i for i, chunk in enumerate(block.chunks) if chunk.kind is TensorKind.PARAMETER]
+        entry, is_initial = manifest.blocks[name], manifest.blocks[name].revision == 0
+        if first_record := first_records[first_numbers.get(name, 0)]:
+            initial_chunks = first_record.manifest.blocks[name].chunks
+            is_initial = all(entry.chunks[i].digest == initial_chunks[i].digest for i in indexes)
+        if indexes and is_initial:
+            names.append(name)
+    return names
 
 
 def list_influence_ranges(records: Iterable[VersionRecord], site_name: str) -> list[InfluenceRange]:

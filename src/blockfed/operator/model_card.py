@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 
 from blockfed.model.evaluation import Summaries
 from blockfed.model.version import VersionRecord
-from blockfed.operator.lineage import list_counted_updates, walk_lineage
+from blockfed.operator.lineage import list_counted_updates, list_untrained_blocks, walk_lineage
 from blockfed.operator.session import OperatorSession
 
 
@@ -47,6 +47,7 @@ class ModelCard:
     lineage: list[LineageRange]  # oldest first
     blocks: dict[str, BlockSummary]
     lost_versions: list[int] = field(default_factory=list)  # ancestors without a record
+    untrained_blocks: list[str] = field(default_factory=list)  # with their initial parameters
 
     def render_markdown(self) -> str:
         created = f"{datetime.fromtimestamp(self.created_at, UTC):%F %T} UTC"
@@ -81,6 +82,11 @@ class ModelCard:
                 ),
             ),
         ]
+        if self.untrained_blocks:
+            names = _escape_text(", ".join(self.untrained_blocks))
+            parts.insert(
+                2, f"**Untrained blocks,** whose parameters have their initial values: {names}."
+            )
         if self.lost_versions:
             parts.append(
                 f"The records of versions {self.lost_versions} are lost. The lineage and the "
@@ -135,12 +141,18 @@ def build_model_card(
         digest=newest.digest,
         names=sorted(name for name, n in status.version_names.items() if n == number),
         created_at=newest.manifest.created_at,
-        evaluation=operator.get_evaluation(number, timeout),
+        evaluation={
+            name: summary if has_site_names else summary.remove_outlier_fields()
+            for name, summary in operator.get_evaluation(number, timeout).items()
+        },
         lineage=ranges[::-1],
         blocks={
             name: summarize_block(name, e.revision) for name, e in newest.manifest.blocks.items()
         },
         lost_versions=sorted(lost_numbers),
+        untrained_blocks=list_untrained_blocks(
+            operator, operator.fetch_layout(timeout), newest, timeout
+        ),
     )
 
 

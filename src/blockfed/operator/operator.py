@@ -1,6 +1,7 @@
 """The operator's client."""
 
 import asyncio
+import logging
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta
@@ -22,6 +23,7 @@ from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.ledger import Action
 from blockfed.model.record import describe_validation_error
+from blockfed.model.schema import format_names
 from blockfed.operator import audit, invitation, lineage, recovery, revocation, rotation
 from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, write_adapters
 from blockfed.operator.evaluations import EvaluationTable
@@ -60,6 +62,8 @@ from blockfed.storage.files import create_directory
 from blockfed.storage.records import write_record
 
 REPORT_TIMEOUT_SECONDS = 30
+
+logger = logging.getLogger(__name__)
 
 
 class Operator(OperatorSession):
@@ -135,7 +139,10 @@ class Operator(OperatorSession):
         status = self.get_status(timeout)
         end, retained = status.latest.number + 1, frozenset(status.retained_versions)
         numbers = sorted(retained.union(range(max(0, end - recent_count), end)))
-        return EvaluationTable({n: self.get_evaluation(n, timeout) for n in numbers}, retained)
+        summaries = {number: self.get_evaluation(number, timeout) for number in numbers}
+        evaluated_numbers = [number for number in numbers if summaries[number]]
+        discarded = lineage.find_discarded_versions(self, status, evaluated_numbers, timeout)
+        return EvaluationTable(summaries, retained, discarded)
 
     def find_best_version(
         self,
@@ -144,7 +151,7 @@ class Operator(OperatorSession):
         direction: Direction | None = None,
         timeout: float | None = None,
     ) -> int:
-        """Return the retained version with the best evaluation in a metric that is not a loss."""
+        """Return the current lineage's best retained version in a metric that is not a loss."""
         return self.compare_versions(timeout=timeout).find_best_version(metric_name, direction)
 
     def pin_version(self, number: int, timeout: float | None = None) -> None:
@@ -226,6 +233,7 @@ class Operator(OperatorSession):
             )
         version, layout = self._download_version(profile, path.parent, number, timeout, on_progress)
         write_version_file(path, layout.schema, version)
+        self._log_untrained_blocks(version.number, timeout)
         return version.number
 
     def export_adapter(
@@ -242,7 +250,22 @@ class Operator(OperatorSession):
         directory = create_directory(Path(output_directory))
         version, layout = self._download_version(profile, directory, number, timeout, on_progress)
         write_adapters(directory, read_adapter_index(layout), layout.schema, version)
+        self._log_untrained_blocks(version.number, timeout)
         return version.number
+
+    def list_untrained_blocks(self, number: int, timeout: float | None = None) -> list[str]:
+        """Return the blocks whose parameters still have their initial values in a version."""
+        record = self.get_record(number, timeout)
+        return lineage.list_untrained_blocks(self, self.fetch_layout(timeout), record, timeout)
+
+    def _log_untrained_blocks(self, number: int, timeout: float | None) -> None:
+        if names := self.list_untrained_blocks(number, timeout):
+            logger.warning(
+                "in version %d, the parameters of %s still have their initial values; "
+                "`blockfed status` says why a block is held",
+                number,
+                format_names(names),
+            )
 
     def invite_sites(
         self, entries: Sequence[RosterEntry], valid_days: float = 14, timeout: float | None = None

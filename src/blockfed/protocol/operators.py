@@ -4,6 +4,7 @@ from blockfed.model.config import Settings
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Record
+from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Call, Empty, Role
@@ -44,6 +45,7 @@ class ClusterStatus(Record):
     pinned_versions: tuple[int, ...] = ()
     version_names: dict[str, int] = {}
     best_versions: tuple[int, ...] = ()
+    rollbacks: RollbackIndex | None = None  # None until the leader has found every one
     seconds_to_deadline: float
     waiting_for: str | None = None  # what the commit waits for; None until the round is due
     overdue_seconds: float | None = None  # None unless the commit takes longer than it should

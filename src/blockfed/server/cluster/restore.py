@@ -214,5 +214,4 @@ def _build_evaluations(
         reports,
         committed_reports,
         state.settings.rounds.max_count_ratio,
-        state.feature_level,
     )

@@ -26,6 +26,7 @@ class VersionCopy:
     def copy_records(self, initial: VersionId, latest_summaries: dict[int, Summaries]) -> None:
         """Copy the verified chain. A lost record leaves a gap, which the replicas tolerate."""
         source, summaries = self._source, dict(latest_summaries)
+        ancestor_number = source.latest.number  # a rollback discarded the versions above it
         for version, record in source.walk_chain():
             number = version.number
             if number == 0 and version != initial:
@@ -42,6 +43,10 @@ class VersionCopy:
                 self._complete_versions[number] = version
                 if record.manifest.rollback_of is None:  # a copy may have a lost version's number
                     self._days[number] = int(record.manifest.created_at // SECONDS_PER_DAY)
+            if number > ancestor_number:
+                continue
+            if record.manifest.rollback_of is not None:
+                ancestor_number = record.manifest.rollback_of
             if is_complete or number + MAX_REPORT_DELAY_ROUNDS > source.latest.number:
                 self._summaries[number] = version_summaries
 

@@ -12,6 +12,7 @@ from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import Envelope, SectionId
@@ -102,6 +103,7 @@ class ClusterState(_StateHeader):
     pinned_versions: tuple[int, ...] = ()
     version_names: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # from feature level 2
     best_versions: tuple[int, ...] = ()
+    rollbacks: Annotated[RollbackIndex | None, OMIT_IF_EMPTY] = None  # from feature level 4
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
     has_recent_evaluations: bool = False  # only releases up to 0.3.0 use it
     leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last

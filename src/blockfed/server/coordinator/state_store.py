@@ -98,11 +98,11 @@ class StateStore:
         self.request_lock = asyncio.Lock()
         self._site_request_lock = asyncio.Lock()
         self.history = history
-        self.evaluation_history = EvaluationHistory(history)
         self.lease_timer = LeaseTimer()
         self.state = state
         self.round = open_round
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
+        self.evaluation_history = EvaluationHistory(history, self.registry)
         self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
         self.training_sites: set[str] = set()  # the enrolled ones that are not read-only
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it

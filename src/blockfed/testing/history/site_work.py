@@ -54,6 +54,4 @@ def _summarize_reports(reports: Sequence[Report]) -> MetricSummary:
     if len(counts := sorted(report.example_count for report in reports)) > 1:
         limit = MAX_COUNT_RATIO * max(statistics.median_low(counts), MIN_MEDIAN_COUNT)
         limit = max(limit, MAX_TOTAL_RATIO * sum(min(count, limit) for count in counts[:-1]))
-    for report in reports:
-        summary = summary.add_value(report.value, int(min(report.example_count, limit)))
-    return summary
+    return summary.add_values((r.value, int(min(r.example_count, limit))) for r in reports)

@@ -8,7 +8,6 @@ from blockfed.model.capacity import MAX_EVALUATION_BYTES
 from blockfed.model.evaluation import (
     EVALUATION_WINDOW,
     MAX_METRICS_PER_SITE,
-    MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
 )
 from blockfed.model.schema import format_names
@@ -40,16 +39,11 @@ async def get_evaluation(
 ) -> EvaluationSummary:
     """Return the means of every acknowledged report, including those of the open round."""
     await context.confirm_leadership()
-    state_store, number = context.state_store, request.number
-    if number + MAX_REPORT_DELAY_ROUNDS < state_store.round.number:
-        summaries = await state_store.evaluation_history.read_final_summaries(number)
-        return EvaluationSummary(metrics=summaries)
-    evaluations = await state_store.evaluation_history.build_evaluations(
-        state_store.state,
-        state_store.round.parent,
-        [report for report in state_store.evaluations if report.version_number == number],
+    store = context.state_store
+    summaries = await store.evaluation_history.compute_summaries(
+        request.number, store.state, store.round.parent, store.evaluations
     )
-    return EvaluationSummary(metrics=evaluations.summaries.get(number, {}))
+    return EvaluationSummary(metrics=summaries)
 
 
 @serialize_requests

@@ -1,7 +1,6 @@
 """The snapshot of the cluster that operators see."""
 
 import asyncio
-import contextlib
 import time
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
@@ -45,12 +44,14 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
     replicas, mask_replies = await asyncio.gather(
         get_replica_statuses(context.network, context.replicas), _probe_mask_nodes(context)
     )
-    with contextlib.suppress(TimeoutError, RequestError):  # an old ledger must not delay the status
-        async with asyncio.timeout(REPLICA_STATUS_TIMEOUT_SECONDS):
-            await context.state_store.evaluation_history.load_best_summaries(
-                context.state_store.state
-            )
-    state_store, state = context.state_store, context.state_store.state
+    state_store = context.state_store
+    await state_store.evaluation_history.refresh_summaries(
+        state_store.state,
+        state_store.round.parent,
+        state_store.evaluations,
+        REPLICA_STATUS_TIMEOUT_SECONDS,  # an old ledger must not delay the status
+    )
+    state = state_store.state
     blocks, lost_workers = describe_blocks(context), _find_lost_workers(context)
     mask_nodes = {name: r if isinstance(r, str) else None for name, r in mask_replies.items()}
     alerts = {
@@ -71,6 +72,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         pinned_versions=state.pinned_versions,
         version_names=state.version_names,
         best_versions=state.best_versions,
+        rollbacks=state_store.evaluation_history.get_rollbacks(state),
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
         waiting_for=None if _get_due_time(context) is None else context.activity,
         overdue_seconds=get_overdue_seconds(context),
