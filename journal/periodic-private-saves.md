@@ -36,6 +36,7 @@ Only the private tensors are gathered, and the host copy takes them after the la
 ## The exit
 
 Every exit enters the barrier. Each rank reports whether its shards match its last boundary, and how many boundaries it has seen: ranks that each match their own can still be one step apart.
+`join_federation` keeps any edit before a `break`, which it cannot tell from an exception, so its ranks compare their optimizer steps too.
 Unless all agree, the gathered values go to a conflict file. Nothing is gathered if a rank has an unmatched collective, with which the gather would pair.
 
 | Regression of the undone attempt | Now |
@@ -44,6 +45,7 @@ Unless all agree, the gathered values go to a conflict file. Nothing is gathered
 | A layer that was unfrozen later mixed two steps | A boundary covers every parameter and buffer. |
 | A hung rank kept the job alive for 30 minutes | After an exception or Ctrl-C, the continuous loop waits 10 s for any rank. `join_federation` cannot tell those from `break`, and waits as before. |
 
-**Limits.** Steps after the last periodic save are lost by SIGKILL, or if a rank never leaves. After SIGTERM, a rank that is busy outside collectives still gets 30 s, which a scheduler may not grant. Nothing here has run on NCCL.
+**Limits.** Steps after the last periodic save are lost by SIGKILL, or if a rank never leaves. After SIGTERM, a rank that is busy outside collectives still gets 30 s, which a scheduler may not grant. An exception that reaches every rank of `join_federation` inside an edit or an optimizer step is saved like a `break`.
+Nothing here has run on NCCL.
 
 **Tests.** `test_private_saves.py` and `test_sharded_exits.py` in `tests/torch_adapter`.

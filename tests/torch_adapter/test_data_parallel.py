@@ -218,7 +218,7 @@ def test_exit_barrier_ignores_an_exit_before_a_restart(tmp_path):
 
 
 def leave_sharded_loop(rank, directory, site_directory, delay_second_rank):
-    exit_barrier.MIN_WAIT_SECONDS = 5
+    exit_barrier.MIN_WAIT_SECONDS = exit_barrier.FAILURE_WAIT_SECONDS = 5
     distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
     model = fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
@@ -265,7 +265,7 @@ def test_sharded_private_block_is_saved_if_only_one_rank_leaves(federation, tmp_
 
     torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
 
-    assert (site_directory / "private.safetensors").exists()
+    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [0.5] * 2
 
 
 def fail_continuous_loop(rank, directory, site_directory):

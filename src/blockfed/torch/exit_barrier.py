@@ -41,6 +41,7 @@ class ExitReport(NamedTuple):
 
     match: BoundaryMatch = FULL_MATCH
     boundary_count: int = 0
+    step_count: int = 0
     has_failed: bool = False
     group_names: frozenset[str] = frozenset()  # of the groups that it uses after the barrier
 
@@ -137,7 +138,7 @@ def _combine_reports(states: list[_RankState]) -> BoundaryMatch:
     for name in {name for report in reports for name in report.group_names}:
         if len({(state.collective_counts or {}).get(name) for state in states} - {None}) > 1:
             raise RuntimeError("the ranks left the loop after different numbers of collectives")
-    if len({report.boundary_count for report in reports}) > 1:
+    if len({(report.boundary_count, report.step_count) for report in reports}) > 1:
         return NO_MATCH
     return BoundaryMatch(*map(all, zip(*(report.match for report in reports), strict=True)))
 

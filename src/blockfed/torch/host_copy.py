@@ -63,7 +63,9 @@ class HostCopy:
             copies = {id(x): self._tensors[n] for n, x in tensors.items() if n in self._tensors}
             _copy_structure(self._model, self.module, copies)
 
-    def gather_after_interruption(self, match: BoundaryMatch, has_failed: bool) -> BoundaryMatch:
+    def gather_after_interruption(
+        self, match: BoundaryMatch, has_failed: bool, step_count: int
+    ) -> BoundaryMatch:
         """Return which tensors of `module` now have the shards of one boundary, from every rank."""
         if sys.is_finalizing() or not distributed.is_initialized():
             return NO_MATCH
@@ -72,7 +74,7 @@ class HostCopy:
             meshes = {tensor.device_mesh for tensor in tensors if is_sharded_tensor(tensor)}
             groups = [self.group, *(group for mesh in meshes for group in mesh.get_all_groups())]
             names = frozenset(group.group_name for group in groups)
-            report = ExitReport(match, self.boundary_count, has_failed, names)
+            report = ExitReport(match, self.boundary_count, step_count, has_failed, names)
             match = self.exit_barrier.wait_for_ranks(report)
             self.gather_tensors()
         except RuntimeError as error:

@@ -151,16 +151,16 @@ class RankGroup:
         return values
 
     def gather_after_interruption(
-        self, match: BoundaryMatch = FULL_MATCH, has_failed: bool = False
+        self, match: BoundaryMatch = FULL_MATCH, has_failed: bool = False, step_count: int = 0
     ) -> BoundaryMatch:
         """Like `gather_state`, but some ranks may never call it. `has_failed` shortens that wait.
 
         `match` describes this rank's model. The result describes the owner's `module`, which under
-        FSDP2 needs the same boundary on all ranks.
+        FSDP2 needs the same boundary and `step_count` on all ranks.
         """
         self._read_published_inputs()
         if self.host_copy:
-            return self.host_copy.gather_after_interruption(match, has_failed)
+            return self.host_copy.gather_after_interruption(match, has_failed, step_count)
         return match
 
     def broadcast_state(self, paths: Collection[str] | None = None) -> None:

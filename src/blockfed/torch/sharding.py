@@ -198,7 +198,8 @@ class ShardedRound:
                     stack.enter_context(self._modes.enter_load_modes())
             except ConfigurationError:
                 match = BoundaryMatch(is_whole=False, is_private=match.is_private)
-            self._record_match(self._ranks.gather_after_interruption(match))
+            step_count = self._steps.step_count  # an exception may precede a step on one rank
+            self._record_match(self._ranks.gather_after_interruption(match, step_count=step_count))
 
     def _record_match(self, match: BoundaryMatch) -> None:
         if self._round:

@@ -1,0 +1,150 @@
+"""What FSDP2's ranks save when they leave a loop. One job runs several exits, to save time."""
+
+import contextlib
+import os
+from unittest.mock import patch
+
+import pytest
+import torch
+from torch import distributed
+from torch.distributed.device_mesh import init_device_mesh
+from torch.distributed.fsdp import fully_shard
+
+from blockfed.torch import exit_barrier, private_saver
+from blockfed.torch.ranks import RankGroup
+from tests.support import wait_until
+from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
+from tests.torch_adapter.test_private_saves import LOOP_NAMES, enter_loop, read_private_values
+
+
+def start_rank(rank, run_job, directory, *arguments):
+    private_saver.MIN_INTERVAL_SECONDS = 3600  # only the first boundary saves
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    run_job(rank, *arguments)
+    os._exit(0)  # the process group may be broken
+
+
+def build_sharded_model():
+    return fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))
+
+
+def train_shards(model, finish_step, step_count):
+    for _ in range(step_count):
+        train_step(model, -distributed.get_rank())  # adds 0.5 to one element of each shard
+        finish_step()
+
+
+def count_saved_steps(site_directory, pattern="private.safetensors"):
+    """Return the count of each shard."""
+    return (2 * read_private_values(site_directory, pattern)[[0, -1]]).tolist()
+
+
+def edit_shard(parameter):
+    parameter.detach().to_local()[-1] += 50
+
+
+def run_exits(rank, site_directories):
+    for (loop_name, exit_name), site_directory in site_directories.items():
+        model = build_sharded_model()
+        with contextlib.suppress(KeyError), enter_loop(loop_name, model, site_directory) as finish:
+            train_shards(model, finish, 2)
+            model.zero_grad()
+            model(-rank).backward()
+            if rank == 1 and exit_name == "step_on_one_rank":
+                torch.optim.SGD(model.parameters(), lr=1).step()
+            elif rank == 1 and exit_name.endswith("edit"):
+                edit_shard(model.local if exit_name == "private_edit" else model.common)
+            raise KeyError
+        distributed.barrier()
+
+
+def test_private_block_is_saved_only_from_one_boundary_of_all_ranks(federation, tmp_path):
+    expected_counts = {  # in private.safetensors, and in a conflict file
+        **{(loop_name, "boundary"): ([2, 2], None) for loop_name in LOOP_NAMES},
+        ("continuous", "shared_edit"): ([2, 2], None),
+        ("continuous", "private_edit"): ([1, 1], [2, 102]),
+        ("continuous", "step_on_one_rank"): ([1, 1], [2, 3]),
+        ("rounds", "step_on_one_rank"): ([1, 1], [2, 3]),
+        ("rounds", "private_edit"): ([2, 102], None),  # as after `break`
+    }
+    directories = {case: federation.enroll_site() for case in expected_counts}
+
+    torch.multiprocessing.spawn(start_rank, (run_exits, tmp_path, directories), nprocs=2)
+
+    actual_counts = {
+        case: (
+            count_saved_steps(path),
+            count_saved_steps(path, "*.conflict-*") if any(path.glob("*.conflict-*")) else None,
+        )
+        for case, path in directories.items()
+    }
+    assert actual_counts == expected_counts
+
+
+def run_periodic_saves(rank, site_directories):
+    private_saver.MIN_INTERVAL_SECONDS = private_saver.INTERVAL_SAVE_DURATIONS = 0
+    for loop_name, site_directory in site_directories.items():
+        with enter_loop(loop_name, model := build_sharded_model(), site_directory) as finish_step:
+            train_shards(model, finish_step, 5)
+            assert rank == 1 or count_saved_steps(site_directory) == [5, 5]
+    distributed.barrier()
+
+
+def test_shards_are_saved_periodically(federation, tmp_path):
+    directories = {loop_name: federation.enroll_site() for loop_name in LOOP_NAMES}
+
+    torch.multiprocessing.spawn(start_rank, (run_periodic_saves, tmp_path, directories), nprocs=2)
+
+
+def leave_after_unmatched_collective(rank):
+    ranks = RankGroup(build_sharded_model())
+    work = distributed.barrier(async_op=True) if rank == 1 else None
+
+    assert ranks.gather_after_interruption() == exit_barrier.NO_MATCH
+
+    work.wait() if work else distributed.barrier()
+
+
+def test_gather_does_not_pair_with_a_pending_collective(tmp_path):
+    torch.multiprocessing.spawn(start_rank, (leave_after_unmatched_collective, tmp_path), nprocs=2)
+
+
+def fail_beside_hung_rank(rank, site_directory):
+    with (
+        patch.object(exit_barrier, "FAILURE_WAIT_SECONDS", 0),
+        contextlib.suppress(KeyError),
+        enter_loop("continuous", model := build_sharded_model(), site_directory) as finish_step,
+    ):
+        train_shards(model, finish_step, 2)
+        if rank == 1:
+            wait_until((site_directory / "exited").exists, TIMEOUT)
+        raise KeyError
+    (site_directory / "exited").touch()
+
+
+def test_exception_does_not_wait_for_a_rank_that_hangs_outside_collectives(federation, tmp_path):
+    arguments = fail_beside_hung_rank, tmp_path, federation.enroll_site()
+
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    assert count_saved_steps(arguments[-1]) == [1, 1]
+
+
+@pytest.mark.parametrize(
+    ("has_failed", "is_terminating", "late_counts", "timeout"),
+    [
+        pytest.param(False, False, {"0": 1}, 1800, id="busy_rank"),
+        pytest.param(False, True, {"0": 1}, 30, id="busy_rank_after_sigterm"),
+        pytest.param(False, False, None, 30, id="backend_without_counts"),
+        pytest.param(True, False, {"0": 1}, 10, id="busy_rank_after_a_failure"),
+        pytest.param(False, True, {"0": 2}, 10, id="blocked_rank"),
+    ],
+)
+def test_timeout_for_a_rank_that_has_not_left(has_failed, is_terminating, late_counts, timeout):
+    report = exit_barrier.ExitReport(has_failed=has_failed)
+    first_state = exit_barrier._RankState(report, is_terminating, timeout, {"0": 1})
+    late_state = exit_barrier._RankState(None, False, 0, late_counts)
+    exit_barrier._validate_wait([first_state._replace(wait_seconds=timeout - 1), late_state])
+
+    with pytest.raises(RuntimeError, match="rank 1"):
+        exit_barrier._validate_wait([first_state, late_state])
