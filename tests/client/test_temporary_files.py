@@ -3,8 +3,13 @@
 import fcntl
 import subprocess
 import sys
+import time
 
-from blockfed.site.outbox import Outbox
+import pytest
+
+from blockfed.model.manifest import VersionId
+from blockfed.protocol.sites import Declaration
+from blockfed.site.outbox import Outbox, OutboxRecord
 from blockfed.storage.files import stage_file
 
 KILLED_WRITER = """
@@ -34,3 +39,49 @@ def test_outbox_keeps_one_spare_of_the_unfinished_drafts_of_dead_processes(tmp_p
         Outbox(tmp_path).load_entries()
 
     assert sorted(path.name for path in tmp_path.iterdir()) == ["running.tmp", "spare"]
+
+
+@pytest.fixture(params=[-86_400, 86_400], ids=["server_ahead", "server_behind"])
+def outbox_directory(request, tmp_path, monkeypatch):
+    """An outbox on a file server whose clock differs from the local one by a day."""
+    local_time = time.time() + request.param
+    monkeypatch.setattr(time, "time", lambda: local_time)
+    for name in ("outbox", "fallback-outbox"):
+        (tmp_path / name).mkdir()
+    return tmp_path / "outbox"
+
+
+@pytest.mark.parametrize(
+    ("chunks_name", "record_name"),
+    [
+        pytest.param("new.tmp", "new.draft", id="partial_record"),
+        pytest.param("id.chunks", "new.draft", id="between_renames"),
+        pytest.param("../fallback-outbox/id.chunks", "../fallback-outbox/id.json", id="fallback"),
+    ],
+)
+def test_outbox_deletes_an_incomplete_update_once_it_is_unlocked(
+    outbox_directory, chunks_name, record_name
+):
+    paths = outbox_directory / chunks_name, outbox_directory / record_name
+    paths[1].write_text("{")
+    with paths[0].open("wb") as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+        Outbox(outbox_directory).load_entries()
+        assert all(path.exists() for path in paths)
+
+    assert Outbox(outbox_directory).load_entries() == []
+    assert not any(path.exists() for path in paths)
+
+
+def test_draft_is_recovered_after_a_failed_read(outbox_directory):
+    (outbox_directory / "dead.tmp").touch()
+    (draft_path := outbox_directory / "dead.draft").mkdir()  # its read raises OSError
+    assert Outbox(outbox_directory).load_entries() == []
+    base = VersionId(number=0, digest="0" * 64)
+    declaration = Declaration(update_id="1" * 32, base=base, example_counts={"trunk": 1})
+    draft_path.rmdir()
+    draft_path.write_bytes(OutboxRecord(declaration=declaration, checksums={}).encode())
+
+    (entry,) = Outbox(outbox_directory).load_entries()
+
+    assert entry.declaration == declaration

@@ -89,7 +89,7 @@ def test_update_resumes_after_a_crash_during_its_sync(federation):
 
     with Client(directory) as client:
         (pending,) = client.pending_submissions
-        assert {path.suffix for path in (directory / "outbox").iterdir()} == {".json", ".chunks"}
+        assert {path.suffix for path in directory.glob("outbox/[!.]*")} == {".json", ".chunks"}
         base = client.fetch_version(timeout=TIMEOUT)
         client.submit_update(base, add_noise(base, 0), {"fusion": 1}, timeout=TIMEOUT)  # a retry
         number = federation.close_round()

@@ -108,13 +108,12 @@ def test_fetch_leaves_the_files_that_nfs_cannot_delete(federation):
     assert busy_path.exists()
 
 
-def test_outbox_leaves_the_files_that_nfs_cannot_delete(tmp_path, monkeypatch):
-    monkeypatch.setattr(outbox, "ORPHAN_AGE_SECONDS", -1)
+def test_outbox_leaves_the_files_that_nfs_cannot_delete(tmp_path):
     (tmp_path / ".nfs000000000123").touch()
     (tmp_path / "orphan.chunks").touch()
 
     assert outbox.Outbox(tmp_path).load_entries() == []
-    assert [path.name for path in tmp_path.iterdir()] == [".nfs000000000123"]
+    assert {path.name for path in tmp_path.iterdir()} == {".lock", ".nfs000000000123"}
 
 
 def test_failed_fetch_keeps_no_cache_file_open(federation):

@@ -274,9 +274,6 @@ class MaskingParameters(Record):
     max_delta: PositiveNumber
     max_buffer_value: PositiveNumber
     wide_chunks: ChunkSet = ""  # those to send with two words for each value; from feature level 3
-    # If the open round has accepted updates with another capacity than `weight_capacity`:
-    round_capacity: Annotated[PositiveNumber | None, OMIT_IF_EMPTY] = None
-    may_use_round_capacity: Annotated[bool, OMIT_IF_EMPTY] = False  # refused in any later round
 
 
 class VersionRequest(WitnessReport):

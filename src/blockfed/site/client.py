@@ -21,7 +21,6 @@ from blockfed.client.version_cache import Version
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
-from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.site.budget import BudgetLedger
 from blockfed.site.delivery import PendingUpdate
@@ -249,8 +248,8 @@ class Client(VersionReader):
         encoded is still sent; submitting the same content from the same base again is a retry.
         """
 
-        async def start_update(may_mask_again: bool) -> PendingUpdate:
-            return await self._site.submit_update(
+        async def submit_and_wait() -> PendingUpdate:
+            update = await self._site.submit_update(
                 base,
                 tensors,
                 example_counts,
@@ -260,22 +259,8 @@ class Client(VersionReader):
                 lookup_tables,
                 step_count,
                 trained_counts,
-                may_mask_again=may_mask_again,
             )
-
-        # A recursive closure would keep `base` and `tensors` in a reference cycle.
-        async def submit_and_wait() -> PendingUpdate:
-            update = await start_update(may_mask_again=True)
-            try:
-                await update.wait_until_accepted()
-            except UpdateRefusedError as error:
-                if not (
-                    error.reason is RefusalReason.INVALID_ENVELOPE
-                    and await self._site.is_masking_outdated(update.entry.declaration)
-                ):
-                    raise
-                update = await start_update(may_mask_again=False)
-                await update.wait_until_accepted()
+            await update.wait_until_accepted()
             return update
 
         with short_switch_interval:

@@ -14,13 +14,12 @@ from typing import NoReturn
 from blockfed.client.fetch import Profile
 from blockfed.client.progress import ProgressCallback
 from blockfed.concurrency import Signal, run_all, run_until_first
-from blockfed.errors import ConfigurationError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.layout import Layout
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import (
-    CAPACITY_FAULT_PREFIX,
     POLL_SECONDS,
     SUBMIT_UPDATE,
     Declaration,
@@ -35,7 +34,6 @@ from blockfed.site.egress_log import EgressLogError
 from blockfed.site.masked_update_ids import (
     is_update_id_assigned,
     release_update_id,
-    renew_update_id,
     replace_update_id,
 )
 from blockfed.site.outbox import CorruptOutboxError, Outbox, OutboxEntry, derive_fallback_id
@@ -138,6 +136,13 @@ class UpdateDelivery:
             if declaration.update_id not in known_ids and declaration.base.number < below_base:
                 self.start_update(entry, None)
 
+    async def wait_for_fallbacks(self) -> None:
+        """Wait until no fallback can replace an update, and with it the ID that a retry needs."""
+        for update_id, update in list(self.pending_updates.items()):
+            if update.is_resumed and await asyncio.to_thread(self._outbox.has_fallback, update_id):
+                with contextlib.suppress(BlockfedError, OSError):  # those concern only that update
+                    await update.wait_until_accepted()
+
     async def persist_updates(self) -> bool:
         """Persist the accepted and the resumed updates, in the order of their bases."""
         updates = self.pending_updates.values()
@@ -225,10 +230,7 @@ class UpdateDelivery:
                 await asyncio.to_thread(record_refused_update, self._directory, update_id)
             else:  # the leader may still expect a resend
                 await asyncio.to_thread(self._record_dropped_update, update_id)
-            detail = error.detail if isinstance(error, UpdateRefusedError) else ""
-            if detail.startswith(CAPACITY_FAULT_PREFIX):
-                await asyncio.to_thread(renew_update_id, self._directory, update_id)
-            elif update.declaration.envelope and not isinstance(error, CorruptOutboxError):
+            if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
             self._outbox.remove_entry(
                 update.entry, is_corrupt=isinstance(error, CorruptOutboxError)
@@ -337,7 +339,7 @@ class UpdateDelivery:
             await backoff.sleep()
 
     async def _adopt_fallback(self, update: PendingUpdate) -> bool:
-        """Replace a refused update with its second masking. Returns False if it has none."""
+        """Replace a refused update of release 0.3.1 with its fallback, if it has one."""
         old_entry, old_id = update.entry, update.declaration.update_id
         if (entry := await asyncio.to_thread(self._outbox.promote_fallback, old_entry)) is None:
             return False

@@ -1,6 +1,6 @@
 """`masked-updates.json`: the ID under which each recent masked update was first submitted.
 
-A masked update's ID covers the masking parameters, which a registration can change. Its retry must
+A masked update's ID covers the masking parameters, such as the site's weight limit. Its retry must
 still have the first ID, unless that was refused.
 """
 
@@ -8,7 +8,7 @@ import logging
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.record import Record, compute_digest
+from blockfed.model.record import Record
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
@@ -38,12 +38,6 @@ def release_update_id(site_directory: Path, update_id: str) -> None:
     with hold_file_lock(path.with_suffix(".lock")):
         ids = {key: other for key, other in _read_ids(path).items() if other != update_id}
         write_record(path, _UpdateIds(by_content_id=ids))
-
-
-def renew_update_id(site_directory: Path, update_id: str) -> None:
-    """Give content that was refused for its scales a new ID, even if those scales return."""
-    new_id = compute_digest(f"successor {update_id}".encode())[:32]
-    replace_update_id(site_directory, update_id, new_id)
 
 
 def replace_update_id(site_directory: Path, old_id: str, new_id: str) -> None:

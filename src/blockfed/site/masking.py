@@ -265,25 +265,6 @@ async def fetch_masking_parameters(
     return await leader.call(GET_MASKING_PARAMETERS, Empty()) if profile.is_masked else None
 
 
-def select_capacity(
-    parameters: MaskingParameters, may_mask_again: bool
-) -> tuple[MaskingParameters, MaskingParameters | None]:
-    """Return the update's parameters, and a fallback's if only the open round accepts the first."""
-    current = parameters.replace(round_capacity=None, may_use_round_capacity=False)
-    if parameters.round_capacity and parameters.may_use_round_capacity and may_mask_again:
-        # The fallback's parameters give the update ID. With `round_capacity` in them, that ID's
-        # refusal does not apply to a later submission that has only the current capacity.
-        return current.replace(weight_capacity=parameters.round_capacity), parameters
-    if parameters.round_capacity:
-        logger.warning(
-            "the update waits for the next round: the mask service's roster has changed "
-            "weight_capacity from %g to %g, and a round has only one",
-            parameters.round_capacity,
-            parameters.weight_capacity,
-        )
-    return current, None
-
-
 def check_masking_mode(site_directory: Path, profile: Profile) -> None:
     """Raise unless the site's policy and the federation agree on secure aggregation."""
     path = site_directory / POLICY_FILE_NAME

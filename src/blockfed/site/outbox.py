@@ -2,6 +2,8 @@
 
 An update starts as a draft: a temporary file of chunks and a record, both unsynced. It survives a
 crash of the process. Once stored, it is `ID.chunks` and `ID.json` and survives a power loss too.
+
+Only locks show that a file is abandoned. Its time does not, because a file server's clock sets it.
 """
 
 import contextlib
@@ -9,7 +11,6 @@ import errno
 import json
 import logging
 import os
-import time
 import weakref
 from collections.abc import Callable, Collection, Mapping
 from pathlib import Path
@@ -56,10 +57,9 @@ from blockfed.storage.files import (
 )
 
 DRAFT_SUFFIX = ".draft"
-FALLBACK_DIRECTORY_NAME = "fallback-outbox"
+FALLBACK_DIRECTORY_NAME = "fallback-outbox"  # only release 0.3.1 wrote it
 LOCK_FILE_NAME = ".lock"
 MIN_BACKGROUND_SYNC_BYTES = 64 << 20
-ORPHAN_AGE_SECONDS = 3600  # a younger file may belong to another process of this site
 
 logger = logging.getLogger(__name__)
 
@@ -70,6 +70,10 @@ class CorruptOutboxError(BlockfedError):
 
 class _CorruptRecordError(ConfigurationError):
     """An update's record does not have its digest."""
+
+
+class _UnreadableRecordError(ConfigurationError):
+    """The read of an update's record failed, and may succeed later."""
 
 
 class OutboxRecord(Record):
@@ -140,12 +144,11 @@ class Outbox:
         self._directory = create_directory(directory)
         self._fallback_directory = directory.with_name(FALLBACK_DIRECTORY_NAME)
 
-    def open_fallbacks(self) -> "Outbox":
-        """Return the outbox of second maskings, each stored under the ID of the first one."""
-        return Outbox(self._fallback_directory)
-
     def promote_fallback(self, entry: OutboxEntry) -> OutboxEntry | None:
-        """Store and return the fallback of `entry`, if it has one. Repeatable after a crash."""
+        """Store and return the fallback of `entry`, if it has one. Repeatable after a crash.
+
+        A fallback is a second masking, with another weight capacity, that release 0.3.1 stored.
+        """
         update_id = derive_fallback_id(entry.declaration.update_id)
         source = self._fallback_directory / self._get_path(entry).name
         target = self._directory / f"{update_id}.json"
@@ -257,15 +260,16 @@ class Outbox:
 
         Returns the entry to send: for the retry of a masked update, the one with the first mask.
         """
-        if entry.declaration.envelope is None:
-            self._store_draft(entry, temporary_path)
-            return entry
-        with hold_file_lock(self._directory / LOCK_FILE_NAME):
-            try:
-                entry = _open_entry(self._get_path(entry))
-            except (FileNotFoundError, ConfigurationError):
-                self._store_draft(entry, temporary_path)
-        _delete_draft(temporary_path)
+        draft_path = temporary_path.with_suffix(DRAFT_SUFFIX)
+        try:
+            os.fsync(entry.file.descriptor)
+            with draft_path.open("rb") as file:
+                os.fsync(file.fileno())
+            with hold_file_lock(self._directory / LOCK_FILE_NAME):
+                entry = self._rename_draft(entry, temporary_path)
+        finally:
+            _delete_draft(temporary_path)
+        sync_directory(self._directory)
         return entry
 
     def discard_draft(self, temporary_path: Path) -> None:
@@ -285,13 +289,16 @@ class Outbox:
     def has_entry(self, update_id: str) -> bool:
         return (self._directory / f"{update_id}.json").exists()
 
+    def has_fallback(self, update_id: str) -> bool:
+        return (self._fallback_directory / f"{update_id}.json").exists()
+
     def load_entries(self, on_corrupt: Callable[[str], None] = lambda _: None) -> list[OutboxEntry]:
         """Return the stored updates, oldest base first, and delete what a crash left behind.
 
         `on_corrupt` receives the update ID of each record that is deleted as corrupt.
         """
         for path in sorted(self._directory.glob(f"*{DRAFT_SUFFIX}")):
-            with contextlib.suppress(FileNotFoundError, ConfigurationError):
+            with contextlib.suppress(FileNotFoundError):
                 self._recover_draft(path)
         entries = []
         for path in list(self._directory.iterdir()):
@@ -309,18 +316,7 @@ class Outbox:
                     path.suffix == TEMPORARY_SUFFIX and not path.with_suffix(DRAFT_SUFFIX).exists()
                 ):
                     move_unused_file(path, path.with_name(SPARE_FILE_NAME))  # if its process died
-                elif (
-                    path.name != SPARE_FILE_NAME
-                    and not path.name.startswith(".")  # NFS cannot delete an open `.nfs*` file
-                    and not path.with_suffix(".json").exists()
-                    and time.time() - path.stat().st_ctime > ORPHAN_AGE_SECONDS
-                ):
-                    path.unlink()
-        for path in self._fallback_directory.glob("[!.]*"):
-            with contextlib.suppress(FileNotFoundError):
-                is_orphan = not (self._directory / f"{path.stem}.json").exists()
-                if is_orphan and time.time() - path.stat().st_ctime > ORPHAN_AGE_SECONDS:
-                    path.unlink()
+        self._delete_orphans()
         return sorted(entries, key=lambda entry: entry.declaration.base.number)
 
     def remove_entry(self, entry: OutboxEntry, *, is_corrupt: bool = False) -> None:
@@ -332,30 +328,52 @@ class Outbox:
             (self._directory / SPARE_FILE_NAME).unlink(missing_ok=True)
         unlock_file(entry.file)
 
-    def _store_draft(self, entry: OutboxEntry, temporary_path: Path) -> None:
-        path, draft_path = self._get_path(entry), temporary_path.with_suffix(DRAFT_SUFFIX)
-        try:
-            os.fsync(entry.file.descriptor)
-            with draft_path.open("rb") as file:
-                os.fsync(file.fileno())
-            # A crash between the two renames would leave one encoding's record on another's chunks.
-            if not _is_stored_in_other_encoding(entry, path):
-                temporary_path.replace(path.with_suffix(".chunks"))
-                draft_path.replace(path)
-        finally:
-            _delete_draft(temporary_path)
-        sync_directory(self._directory)
+    def _rename_draft(self, entry: OutboxEntry, temporary_path: Path) -> OutboxEntry:
+        path = self._get_path(entry)
+        if entry.declaration.envelope:
+            with contextlib.suppress(FileNotFoundError, ConfigurationError):
+                return _open_entry(path)
+        # A crash between the two renames would leave one encoding's record on another's chunks.
+        if not _is_stored_in_other_encoding(entry, path):
+            temporary_path.replace(path.with_suffix(".chunks"))
+            temporary_path.with_suffix(DRAFT_SUFFIX).replace(path)
+        return entry
 
     def _recover_draft(self, path: Path) -> None:
         """Store a dead process's draft. If a power loss corrupted it, `read_payload` finds that."""
         temporary_path = path.with_suffix(TEMPORARY_SUFFIX)
-        if not is_file_locked(temporary_path):
-            file = open_locked_file(temporary_path, os.O_RDONLY)
+        if is_file_locked(temporary_path):
+            return
+        file = open_locked_file(temporary_path, os.O_RDONLY)
+        try:
             entry = OutboxEntry(_read_record(path), file)
-            if self._get_path(entry).exists():
-                _delete_draft(temporary_path)
-            else:
-                self.store_entry(entry, temporary_path)
+        except _UnreadableRecordError:
+            return
+        except ConfigurationError:  # the crash has truncated the record
+            entry = None
+        if entry is None or self._get_path(entry).exists():
+            _delete_draft(temporary_path)
+        else:
+            self.store_entry(entry, temporary_path)
+
+    def _delete_orphans(self) -> None:
+        """Delete what a crash left between the two renames, or the two deletions, of an update."""
+        if not self._list_orphans():
+            return
+        with hold_file_lock(self._directory / LOCK_FILE_NAME), contextlib.suppress(OSError):
+            paths = self._list_orphans()
+            # A running process of release 0.3.1 locks only the chunks of its update.
+            if not any(map(is_file_locked, paths)):
+                for path in paths:
+                    path.unlink()
+
+    def _list_orphans(self) -> list[Path]:
+        paths = [*self._directory.glob("*.chunks"), *self._fallback_directory.glob("[!.]*")]
+        drafts = self._directory.glob(f"*{DRAFT_SUFFIX}")
+        return [
+            *(path for path in paths if not self.has_entry(path.stem)),
+            *(path for path in drafts if not path.with_suffix(TEMPORARY_SUFFIX).exists()),
+        ]
 
     def _get_path(self, entry: OutboxEntry) -> Path:
         return self._directory / f"{entry.declaration.update_id}.json"
@@ -377,7 +395,7 @@ def _read_record(path: Path) -> OutboxRecord:
     except FileNotFoundError:  # another process has ended the update
         raise
     except OSError as error:
-        raise ConfigurationError(f"cannot read {path}: {error.strerror}") from None
+        raise _UnreadableRecordError(f"cannot read {path}: {error.strerror}") from None
     except ValidationError as error:
         raise ConfigurationError(f"{path}: {describe_validation_error(error)}") from None
     if record.digest not in (None, _compute_record_digest(content)):

@@ -33,10 +33,9 @@ from blockfed.site.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.delta import DeltaEncoder
 from blockfed.site.egress import EgressGuard
 from blockfed.site.highest_version import read_highest_version, record_version
-from blockfed.site.masked_update_ids import is_update_id_assigned
-from blockfed.site.masking import fetch_masking_parameters, select_capacity
+from blockfed.site.masking import fetch_masking_parameters
 from blockfed.site.missing_base import create_base_error
-from blockfed.site.outbox import Outbox, OutboxEntry, derive_fallback_id
+from blockfed.site.outbox import Outbox, OutboxEntry
 from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.policy import PolicyError, read_policy, write_default_policy
 from blockfed.site.precision import PrecisionSelector, list_precisions
@@ -199,8 +198,6 @@ class Site:
         step_count: int | None = None,
         trained_counts: Mapping[str, int] | None = None,
         is_cancelled: Callable[[], bool] | None = None,
-        *,
-        may_mask_again: bool = False,
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         await run_until_cancelled(self.get_profile(), is_cancelled)
@@ -220,17 +217,14 @@ class Site:
             trained_counts,
         )
         masking = await run_until_cancelled(self._prepare_privacy(profile), is_cancelled)
-        masking, fallback = select_capacity(masking, may_mask_again) if masking else (None, None)
+        if masking:
+            await run_until_cancelled(self._delivery.wait_for_fallbacks(), is_cancelled)
 
-        async def write_draft(
-            precision: Encoding,
-            outbox: Outbox = self._outbox,
-            parameters: MaskingParameters | None = masking,
-        ) -> tuple[OutboxEntry, Path]:
+        async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:
             nonlocal base
 
             def encode_update(precision: Encoding) -> tuple[DeltaEncoder, OutboxEntry, Path]:
-                return builder.encode_update(outbox, base, precision, parameters)
+                return builder.encode_update(self._outbox, base, precision, masking)
 
             try:
                 encoder, entry, temporary_path = await asyncio.to_thread(encode_update, precision)
@@ -242,14 +236,6 @@ class Site:
                 refusal = await self._report_fault(entry.declaration, fault)
                 raise UpdateRefusedError(refusal.reason, refusal.detail)
             return entry, temporary_path
-
-        if fallback:  # first, because the next client recovers the other draft after a crash
-            fallbacks = await asyncio.to_thread(self._outbox.open_fallbacks)
-            draft = await write_draft(Encoding.MASKED, fallbacks, fallback)
-            await asyncio.to_thread(fallbacks.store_entry, *draft)
-            if self._ledger:
-                fallback_id = derive_fallback_id(draft[0].declaration.update_id)
-                await asyncio.to_thread(self._ledger.record_update, fallback_id)
 
         # Only the encoded update shows what compression and unchanged tensors save.
         precisions = [Encoding.MASKED] if masking else list_precisions(profile)
@@ -284,17 +270,6 @@ class Site:
         update.size_ratios = tuple(other / size for other in sizes.values() if other > size)
         await asyncio.shield(storing)
         return update
-
-    async def is_masking_outdated(self, declaration: Declaration) -> bool:
-        """Return whether a fallback has replaced a masked update, or its scales have changed."""
-        fallback_id = derive_fallback_id(declaration.update_id)
-        if await asyncio.to_thread(is_update_id_assigned, self._directory, fallback_id):
-            return True
-        profile, envelope = await self.get_profile(), declaration.envelope
-        masking = await fetch_masking_parameters(self._directory, self._leader, profile)
-        if masking is None or envelope is None:
-            return False
-        return envelope.header.weight_capacity != masking.weight_capacity
 
     async def report_evaluation(self, request: EvaluationRequest) -> None:
         request = await asyncio.to_thread(self._egress.authorize_evaluation, request)

@@ -5,9 +5,6 @@ import fcntl
 import json
 import logging
 import os
-import shutil
-import tempfile
-import time
 import uuid
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
@@ -22,14 +19,14 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record
 from blockfed.model.schema import Schema, TensorHeader
-from blockfed.storage.files import TEMPORARY_SUFFIX, sync_directory
+from blockfed.storage.files import sync_directory
 from blockfed.storage.model_file import ModelFile, write_safetensors
+from blockfed.storage.temporary_directory import create_temporary_directory
 from blockfed.torch.arrays import convert_to_array, get_dtype_name
 
 PROGRESS_FILE_NAME = "progress.safetensors"
 RECORD_KEY = "blockfed.progress"
 BLOCKS_KEY = "blockfed.kept_blocks"
-ABANDONED_SECONDS = 600  # after which a temporary directory has no live writer
 PREFIXES = ("module/", "snapshot/")
 
 logger = logging.getLogger(__name__)
@@ -165,18 +162,12 @@ class ProgressStore:
 
     def save_progress(self, progress: SavedProgress) -> None:
         """Replace the claimed file, or else create one. The new file is claimed."""
-        directory, prefix = self._default_path.parent, f".{PROGRESS_FILE_NAME}."
-        for abandoned in directory.glob(f"{prefix}*{TEMPORARY_SUFFIX}"):
-            with contextlib.suppress(FileNotFoundError):
-                if time.time() - abandoned.stat().st_mtime > ABANDONED_SECONDS:
-                    shutil.rmtree(abandoned, ignore_errors=True)
+        directory = self._default_path.parent
         with (
-            tempfile.TemporaryDirectory(
-                TEMPORARY_SUFFIX, prefix, directory, ignore_cleanup_errors=True
-            ) as staging_directory,
+            create_temporary_directory(directory) as staging_directory,
             contextlib.ExitStack() as stack,
         ):
-            self._write_file(staged_path := Path(staging_directory, PROGRESS_FILE_NAME), progress)
+            self._write_file(staged_path := staging_directory / PROGRESS_FILE_NAME, progress)
             file = stack.enter_context(staged_path.open("r+b"))
             fcntl.flock(file, fcntl.LOCK_EX)  # before another job can open it
             staged_path.replace(path := self._select_path())
