@@ -9,7 +9,7 @@ from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.ledger import Ledger
 from blockfed.protocol.masks import contains_chunk
 from blockfed.server.coordinator.masking_hints import MaskingHints
-from tests.coordinator.test_wide_chunks import build_layout
+from tests.coordinator.test_wide_chunks import build_layout, build_ledger
 
 LAYOUT = build_layout()
 
@@ -24,8 +24,9 @@ class Leader:
         )
         self.hints = MaskingHints(self.state_store)
 
-    def fetch_wide_chunks(self):
-        chunk_set = self.hints.refresh_wide_chunks(SecureAggregationConfig(enabled=True), 2**16)
+    def fetch_wide_chunks(self, roster_capacity=2**16):
+        config = SecureAggregationConfig(enabled=True)
+        chunk_set = self.hints.refresh_wide_chunks(config, 2**16, roster_capacity)
         return [chunk for chunk in LAYOUT.chunks if contains_chunk(chunk_set, chunk.index)]
 
 
@@ -48,3 +49,11 @@ def test_fraction_bytes_of_a_round_count_every_site():
     expected = sum(counts[chunk.block] * chunk.size for chunk in leader.fetch_wide_chunks())
 
     assert leader.hints.compute_round_fraction_bytes() == expected > 0
+
+
+def test_every_chunk_is_wide_while_the_capacity_exceeds_that_of_the_roster():
+    leader = Leader()
+    leader.state_store.round.parent.ledger = build_ledger(4000, 1e-3)
+
+    assert len(leader.fetch_wide_chunks(roster_capacity=2**15)) == len(LAYOUT.chunks)
+    assert len(leader.fetch_wide_chunks(roster_capacity=2**16)) == 2  # the buffers and the head

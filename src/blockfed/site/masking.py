@@ -16,7 +16,7 @@ from blockfed.aggregation.value_range import describe_range_fault
 from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.client.fetch import Profile
 from blockfed.client.version_cache import Version
-from blockfed.codec.kernels import Values, view_values
+from blockfed.codec.kernels import Values, find_largest_magnitude, view_values
 from blockfed.codec.masked import (
     FRACTIONS_PER_UNIT,
     MAX_STOCHASTIC_UNITS,
@@ -43,6 +43,7 @@ from blockfed.security.envelopes import build_envelope, read_signing_key
 from blockfed.site.delta import DeltaEncoder, find_largest_tensor
 from blockfed.site.masked_update_ids import assign_update_id
 from blockfed.site.policy import POLICY_FILE_NAME, PolicyError, read_policy
+from blockfed.site.wide_chunks import MIN_NARROW_UNITS, NarrowChunkError, widen_chunks
 from blockfed.transport.leader import LeaderClient
 
 NORM_DIGIT_COUNT = 2  # enough for the norm guard; a tiny block's exact norm would reveal its values
@@ -115,27 +116,26 @@ class UpdateMask:
 
     def round_small_values(
         self, chunk: Chunk, values: Values, example_count: int, masked: Payload
-    ) -> list[str]:
-        """Remove the bias from `masked`. Returns the tensors that are wholly below one step.
+    ) -> dict[str, float]:
+        """Remove the bias from `masked`, even if it is wide: one narrow member narrows a sum.
 
-        A wide payload needs that too, because one narrow member makes a sum lose its fractions.
+        Returns each tensor's largest magnitude in units, or any that reaches `MIN_NARROW_UNITS`.
         """
         factor = self.compute_weight(example_count) / self._scales[chunk.kind]
-        words, coarse_tensors = (
-            np.frombuffer(masked.content, np.uint32).reshape(-1, len(values)),
-            [],
-        )
-        step = 1 / FRACTIONS_PER_UNIT if len(words) > 1 else 1  # in units
+        words = np.frombuffer(masked.content, np.uint32).reshape(-1, len(values))
+        magnitudes = {}
         for piece in chunk.slices:
             window = values[piece.chunk_range]
-            # The rounding errors of a delta of many units are independent among the sites.
             sample = window[:: len(window) // SAMPLE_SIZE + 1]
-            is_large = np.abs(sample).max() * factor >= MAX_STOCHASTIC_UNITS
-            if (chunk.kind is TensorKind.BUFFER or not is_large) and window.any():
+            magnitude = float(np.abs(sample).max()) * factor
+            # The rounding errors of a delta of many units are independent among the sites.
+            is_biased = chunk.kind is TensorKind.BUFFER or magnitude < MAX_STOCHASTIC_UNITS
+            if magnitude < MIN_NARROW_UNITS:
+                magnitude = find_largest_magnitude(window) * factor
+            if is_biased and magnitude:
                 round_stochastically(words[:, piece.chunk_range], window, factor)
-                if np.abs(window).max() * factor < step:
-                    coarse_tensors.append(piece.name)
-        return coarse_tensors
+            magnitudes[piece.name] = magnitude
+        return magnitudes
 
     def derive_update_id(self, content_id: str) -> str:
         """Return an ID that is equal for a retry, but cannot confirm a guess of the content.
@@ -179,6 +179,8 @@ class MaskingEncoder(DeltaEncoder):
         tensors: Mapping[str, Any],
         example_counts: Mapping[str, Any],
         buffer_only_blocks: Collection[str] = (),
+        *,
+        may_widen: bool = False,
     ) -> None:
         super().__init__(
             layout, base, tensors, example_counts, buffer_only_blocks, Encoding.FLOAT32
@@ -186,6 +188,7 @@ class MaskingEncoder(DeltaEncoder):
         self.encoding = Encoding.MASKED
         self.has_wide_chunks = bool(mask.wide_chunks)
         self._mask = mask
+        self._may_widen = may_widen
         self._squared_norms: dict[int, float] = {}  # by chunk index
         for name, count in self.example_counts.items():
             if not 1 <= count <= MAX_EXAMPLE_COUNT:
@@ -194,7 +197,7 @@ class MaskingEncoder(DeltaEncoder):
 
     def encode_chunks(self, consume: Callable[[Chunk, Payload, int], None]) -> None:
         range_faults: dict[int, str] = {}
-        coarse_tensors: list[str] = []
+        magnitudes: dict[int, dict[str, float]] = {}  # by chunk index and tensor name
 
         def mask_payload(chunk: Chunk, payload: Payload, checksum: int) -> None:
             assert chunk.index not in self._squared_norms, "a mask must not be used twice"
@@ -211,19 +214,37 @@ class MaskingEncoder(DeltaEncoder):
             if detail := describe_range_fault(chunk, payload.content, squared_norm):
                 range_faults[chunk.index] = detail
             else:
-                coarse_tensors.extend(self._mask.round_small_values(chunk, values, count, masked))
+                magnitudes[chunk.index] = self._mask.round_small_values(
+                    chunk, values, count, masked
+                )
                 consume(chunk, masked, checksum)
 
         super().encode_chunks(mask_payload)
-        if coarse_tensors:
-            logger.warning(
-                "the values of %s are below one unit of this site's masked update, so the rounding "
-                "adds noise of their own size; the mask service's organization can lower the "
-                "sites' weight limits to their example counts",
-                format_names(set(coarse_tensors)),
-            )
         if range_faults:
             self._add_fault(RefusalReason.VALUE_OUT_OF_RANGE, range_faults[min(range_faults)])
+        if not self.faults:
+            self._check_precision(magnitudes)
+
+    def _check_precision(self, magnitudes: Mapping[int, Mapping[str, float]]) -> None:
+        """Raise NarrowChunkError if more chunks must be wide, or warn if that does not suffice."""
+        units: dict[str, float] = defaultdict(float)
+        steps: dict[str, float] = defaultdict(lambda: 1 / FRACTIONS_PER_UNIT)
+        for index, chunk_magnitudes in magnitudes.items():
+            for name, magnitude in chunk_magnitudes.items():
+                units[name] = max(units[name], magnitude)
+                if not contains_chunk(self._mask.wide_chunks, index):
+                    steps[name] = 1
+        names = [name for name, magnitude in units.items() if 0 < magnitude < MIN_NARROW_UNITS]
+        wide_chunks = widen_chunks(self._layout, self._mask.wide_chunks, names)
+        if self._may_widen and wide_chunks != self._mask.wide_chunks:
+            raise NarrowChunkError(wide_chunks)
+        if coarse_tensors := [name for name in names if units[name] < steps[name]]:
+            logger.warning(
+                "the values of %s are below one unit of this site's masked update, so the rounding "
+                "adds noise of their own size; the operator can lower the weight capacity to the "
+                "total of the weight limits, with `blockfed round set-capacity`",
+                format_names(coarse_tensors),
+            )
 
     def complete_declaration(self, declaration: Declaration) -> Declaration:
         if self.faults:

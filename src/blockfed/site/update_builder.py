@@ -18,6 +18,7 @@ from blockfed.site.frozen_statistics import find_changed_variances, validate_fro
 from blockfed.site.masking import MaskingEncoder, UpdateMask
 from blockfed.site.outbox import Outbox, OutboxEntry
 from blockfed.site.policy import PolicyFile, find_changed_tables
+from blockfed.site.wide_chunks import NarrowChunkError, widen_chunks
 
 _METRICS_ADAPTER: TypeAdapter[dict[str, float]] = TypeAdapter(Metrics)
 
@@ -69,18 +70,30 @@ class UpdateBuilder:
         changed_variances = find_changed_variances(layout, base, self._tensors, profile.modalities)
         validate_frozen_statistics(changed_variances)
         arguments = layout, base, self._tensors, counts, self._buffer_only_blocks
-        mask = masking and UpdateMask(self._directory, masking, base.number, profile.schema_digest)
-        encoder = MaskingEncoder(mask, *arguments) if mask else DeltaEncoder(*arguments, precision)
-        return encoder, *outbox.encode_update(
-            base.id,
-            encoder,
-            self._metrics,
-            self._step_count,
-            self._trained_counts if profile.feature_level >= 2 else None,
-            self._policy_file.policy.fixed_upload_size,
-            profile.frozen_blocks if sent_blocks else (),
-            changed_tables,
-        )
+        is_size_fixed = self._policy_file.policy.fixed_upload_size
+
+        def write_draft(encoder: DeltaEncoder) -> tuple[DeltaEncoder, OutboxEntry, Path]:
+            return encoder, *outbox.encode_update(
+                base.id,
+                encoder,
+                self._metrics,
+                self._step_count,
+                self._trained_counts if profile.feature_level >= 2 else None,
+                is_size_fixed,
+                profile.frozen_blocks if sent_blocks else (),
+                changed_tables,
+            )
+
+        if masking is None:
+            return write_draft(DeltaEncoder(*arguments, precision))
+        if (may_widen := profile.feature_level >= 3) and is_size_fixed:
+            masking = masking.replace(wide_chunks=widen_chunks(layout, "", layout.schema.tensors))
+        while True:
+            mask = UpdateMask(self._directory, masking, base.number, profile.schema_digest)
+            try:
+                return write_draft(MaskingEncoder(mask, *arguments, may_widen=may_widen))
+            except NarrowChunkError as error:
+                masking = masking.replace(wide_chunks=error.wide_chunks)
 
 
 def validate_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
