@@ -20,7 +20,7 @@ cluster = { chunk_bytes = 4096, batch_delay_seconds = 0.1 }
 blocks = [{ name = "shared", tensors = ["*"] }]
 secure_aggregation = { enabled = true }
 """
-UNIT = 2**-14 / 100  # of a delta with 100 examples, at the default weight limits
+UNIT = 2**-14 / 100  # of a delta with 100 examples, at a weight capacity of 2^16
 
 
 def test_sums_of_both_releases_survive_a_void(tmp_path, tmp_path_factory, monkeypatch):
@@ -28,6 +28,9 @@ def test_sums_of_both_releases_survive_a_void(tmp_path, tmp_path_factory, monkey
     inputs = write_init_inputs(tmp_path, CONFIG, {"weight": np.zeros(5000, np.float32)})
     with LocalCluster(*inputs, tmp_path, 1, 2) as cluster:
         *directories, old_directory = [cluster.enroll_site(f"site-{i}") for i in range(4)]
+        cluster.operator.pause_rounds(TIMEOUT)
+        cluster.operator.set_weight_capacity(2**16, TIMEOUT)
+        cluster.operator.resume_rounds(TIMEOUT)
         with monkeypatch.context() as patch:
             patch.setenv("PYTHONPATH", source)
             for node in cluster.mask_nodes:
