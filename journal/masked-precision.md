@@ -1,0 +1,54 @@
+# The precision of masked sums at a constant scale
+
+The [constant weight capacity](constant-scale.md) W of a new federation is up to 32 times that of 0.3.1, and so is its unit. The goal was that no sum becomes less exact.
+Also, the leader selects [wide chunks](wide-masked-sums.md) from the previous round's block norms. Those show neither a tensor far below its block nor a sudden fall,
+and the error of such a mean reached 6 times its size.
+
+## The rules
+
+1. **The leader announces no narrow chunk while W exceeds the roster's capacity,** which was W in 0.3.1.
+2. **A site widens chunks itself** if a changed tensor's largest value is below 32 units. It then masks the update again, with a new seed, before anything is stored.
+
+The sites need no agreement. A member that stays narrow has at least 32 units in that tensor, so each member's rounding is at most 1/32 of that member's largest value.
+The threshold was chosen, not tuned. At the leader's limit, 400 equal sites have a root mean square of 25 units, so rule 2 leaves their ordinary tensors narrow.
+
+## Measurement
+
+`python benchmarks/masked_precision.py SITE_COUNT` ran once for each cell, with the same seed, on real processes of each release. Weight limits are 4,096, and deltas are normal.
+A cell has the mean's relative error in the second round, and in parentheses the uploaded bytes for each value: 0.3.1, and then this release.
+
+| Delta, examples | 3 sites | 14 sites | 50 sites | 400 sites |
+|---|---|---|---|---|
+| 1e-3, 100 | 1.8e-4 (4); 1.2e-7 (8) | 1.8e-4 (4); 1.3e-7 (8) | 7.1e-4 (4); 1.4e-7 (8) | 2.2e-7 (8); 2.2e-7 (8) |
+| 1e-3, 4,000 | 4.4e-6 (4); 7.3e-8 (8) | 4.4e-6 (4); 8.2e-8 (8) | 1.8e-5 (4); 1.0e-7 (8) | 1.4e-4 (4); 1.4e-4 (4) |
+| 1e-6, 100 | 2.7e-6 (8); **8.6e-5 (8)** | 2.7e-6 (8); **8.6e-5 (8)** | 1.1e-5 (8); **8.6e-5 (8)** | 8.6e-5 (8); 8.6e-5 (8) |
+| 1e-6, 4,000 | 1.0e-7 (8); **2.2e-6 (8)** | 1.1e-7 (8); **2.1e-6 (8)** | 2.9e-7 (8); **2.1e-6 (8)** | 2.2e-6 (8); 2.2e-6 (8) |
+| A bias of 1e-8 beside 1e-3, 4,000 | 6.4e-1 (4); 2.1e-4 (8) | 6.0e-1 (4); 2.1e-4 (8) | 2.0 (4); 2.2e-4 (8) | 6.3 (4); 2.2e-4 (5) |
+| 1e-7 after 1e-3, 4,000 | 4.4e-2 (4); 2.4e-4 (8) | 4.4e-2 (4); 2.6e-4 (8) | 2.5e-1 (4); 2.5e-4 (8) | 1.7 (4); 2.5e-4 (8) |
+
+At 400 sites W is unchanged, so that column shows rule 2 alone. The first two rows show rule 1 alone. `tuvara`'s roster has a capacity of 2^21, so rule 1 does not apply to it.
+
+**The goal is missed for the bold cells.** A sum that was already wide now has the error that 400 sites always had. No selection of chunks can change that.
+With `round set-capacity 65536`, three sites get the errors and the bytes of 0.3.1 in the first four rows, and 6.7e-6 (5) and 2.4e-4 (8) in the last two.
+An upgraded federation keeps its W. A chunk that cannot be wide, for its size or the staging budget, also has the coarser unit.
+
+## Options that were not built
+
+| Option | Reason |
+|---|---|
+| The leader's old rule alone | By calculation, 3 to 50 sites of 4,000 examples stay narrow, with 1.4e-4 instead of 4.4e-6 to 1.8e-5. |
+| 2^21 fractions for each unit | It would close the bold cells. But a site of 0.3.1 sends 2^16 into the same sum, and over 1,000 members could overflow it. |
+| A third word | 12 bytes for each value, against an absolute error of 5e-11. |
+| No reserve in W | The precision and the bytes of 0.3.1, but a growing federation must pause to raise W, or its blocks are held. |
+| Every chunk wide | A round of 100 sites took 1.7 to 1.8 times as long as in float32, and the target is 1.25. |
+| A site widens exactly the small tensor's chunks | My first design. The servers would learn which head or expert a site has hardly trained, which the mask should hide. |
+| A site widens the whole block | One bias with a vanishing gradient would double a trunk's upload in every round. |
+| The workers report each tensor's step | It reveals nothing new, but misses a sudden fall. |
+
+So a site widens one of two groups of a block's section: the tensors of up to 65,536 values, or the others. That reveals at most two bits for each section. With `fixed_upload_size`,
+every chunk is wide.
+
+## What remains
+
+- An unchanged tensor widens nothing, or every frozen table would double. Such a member, like one of 0.3.1, can still narrow the sum of the others' small values.
+- A site that widens encodes twice. If all members widen a chunk, the mask nodes compute its sum again after the seal. Neither cost was timed.
