@@ -5,7 +5,7 @@ import dataclasses
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager, nullcontext, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from unittest import mock
 
 import numpy as np
@@ -84,9 +84,14 @@ def override_parameters(**changes):
     return mock.patch("blockfed.site.site.fetch_masking_parameters", fetch_parameters)
 
 
+@contextmanager
 def select_width(*, is_wide):
-    """Unless `is_wide`, clients ignore `wide_chunks`, as release 0.3.0 does."""
-    return nullcontext() if is_wide else override_parameters(wide_chunks="")
+    """Unless `is_wide`, the leader announces no wide chunks, and a site adds none, as in 0.3.1."""
+    with ExitStack() as stack:
+        if not is_wide:
+            stack.enter_context(override_parameters(wide_chunks=""))
+            stack.enter_context(mock.patch.object(masking, "widen_chunks", return_value=""))
+        yield
 
 
 @pytest.fixture(scope="module")
@@ -512,9 +517,9 @@ def test_each_value_below_one_unit_is_kept(tmp_path, caplog):
     assert "below one unit" not in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a narrow member narrows the sum")
-def test_each_value_below_one_unit_is_kept_beside_a_narrow_update(tmp_path):
-    delta_ratios, _ = commit_small_values(tmp_path, narrow_count=1)
+def test_each_value_below_one_unit_is_kept_without_announced_wide_chunks(tmp_path):
+    with override_parameters(wide_chunks=""):
+        delta_ratios, _ = commit_small_values(tmp_path, narrow_count=0)
 
     np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)
 
