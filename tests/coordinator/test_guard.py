@@ -149,6 +149,22 @@ def test_norm_holds_a_block_above_300_medians_of_its_round(quantity, ratio, expe
     assert run_round(updates)[0] == run_round(updates, parent=ledger)[0] == expected
 
 
+@pytest.mark.parametrize(("norm", "expected"), [(300, []), (301, ["first", "second"])])
+def test_site_that_holds_one_block_also_holds_its_others_above_100_medians(norm, expected):
+    norms = {"first": norm, "second": 101, "third": 100}
+    blocks = [BlockConfig(name=name, tensors=(name,)) for name in norms]
+    guard = Guard(Layout(Schema(chunk_bytes=4096, blocks=blocks, tensors={})), Ledger())
+    ones = dict.fromkeys(norms, 1)
+    updates = {
+        site: create_update(site).replace(example_counts=ones, norms=values, buffer_norms={})
+        for site, values in {"faulty": norms, "a": ones, "b": ones}.items()
+    }
+
+    outliers = guard.find_outlier_sites(updates, norms, Settings())
+
+    assert outliers == dict.fromkeys(expected, ("faulty",))
+
+
 def test_changed_settings_apply_to_the_next_verdict():
     guard, update = Guard(LAYOUT, run_round(create_updates(3))[1]), create_update("a", norm=90)
 

@@ -5,6 +5,7 @@ the set of accepted updates. Neither depends on their order. See journal/final-v
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from functools import cached_property
 
@@ -142,21 +143,24 @@ class Guard:
     def find_outlier_sites(
         self, updates: Mapping[str, AcceptedUpdate], blocks: Iterable[str], settings: Settings
     ) -> dict[str, tuple[str, ...]]:
-        """Return those of `blocks` that the accepted `updates` hold, with the sites that do so."""
-        samples, outlier_sites = collect_samples(updates.values()), {}
-        for block in blocks:
-            limits = self._build_limits(block, samples[block], settings)
-            if sites := [
-                site
-                for site in limits.list_large_sites()
-                if limits.find_excessive_norm(updates[site], HOLD_FACTOR)
-                or (
-                    limits.has_excessive_count(updates[site])
-                    and self._has_unchecked_count(updates[site], block, settings)
-                )
-            ]:
-                outlier_sites[block] = tuple(sites)
-        return outlier_sites
+        """Return those of `blocks` that the accepted `updates` hold, with the sites that do so.
+
+        A site whose norm holds one block has a fault, so it gets no `HOLD_FACTOR` in the others.
+        """
+        samples = collect_samples(updates.values())
+        limits = {block: self._build_limits(block, samples[block], settings) for block in blocks}
+        candidates = [(b, updates[site]) for b in limits for site in limits[b].list_large_sites()]
+        faulty_sites = {
+            u.site for b, u in candidates if limits[b].find_excessive_norm(u, HOLD_FACTOR)
+        }
+        outlier_sites = defaultdict(list)
+        for block, update in candidates:
+            if (update.site in faulty_sites and limits[block].find_excessive_norm(update)) or (
+                limits[block].has_excessive_count(update)
+                and self._has_unchecked_count(update, block, settings)
+            ):
+                outlier_sites[block].append(update.site)
+        return {block: tuple(sites) for block, sites in outlier_sites.items()}
 
     def _has_unchecked_count(self, update: AcceptedUpdate, block: str, settings: Settings) -> bool:
         """Return whether the parent has no count limit, or `update` was accepted without it."""
