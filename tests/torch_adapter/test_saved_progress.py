@@ -206,16 +206,22 @@ def test_refusal_that_another_client_received_drops_the_progress(tmp_path):
     with StepFederation(tmp_path) as federation:
         model, site_directory = StepModel(), federation.enroll_site()
         federation.operator.change_settings({"modalities.rare.min_contributors": 3}, TIMEOUT)
-        with join_site(model, site_directory) as site:
-            model.rare.data[0] = 1e6
-            site.finish_step()
-        for _ in range(2):
+        for _ in range(3):  # their norms set the next round's limit
             federation.submit_rare_update()
-        federation.cluster.close_round(TIMEOUT)
+        federation.commit_updates(3)
+        (replica,) = federation.cluster.replicas
+        try:
+            with join_continuously(model, site_directory, COUNTS, timeout=5) as site:
+                replica.pause()
+                model.rare.data[0] = 1e6
+                site.finish_step()
+        finally:
+            replica.resume()
         with Client(site_directory) as client:
             wait_until(lambda: not client.pending_submissions, TIMEOUT)
+        assert federation.operator.get_status(TIMEOUT).update_counts["refused"] == 1
 
-        assert not run_job(site_directory).rare.any()
+        assert not run_job(site_directory).rare[:-1].any()
 
 
 def test_file_of_release_0_3_0_is_resumed(federation):
