@@ -19,12 +19,17 @@ tensors = ["head"]
 [[blocks]]
 name = "adapter"
 tensors = ["adapter"]
+
+[[blocks]]
+name = "local"
+tensors = ["local"]
+private = true
 """
 
 
 def write_extension(directory, value, settings):
     directory.mkdir()
-    tensors = {name: np.zeros(8, np.float32) for name in ("trunk", "xray", "adapter")}
+    tensors = {name: np.zeros(8, np.float32) for name in ("trunk", "xray", "adapter", "local")}
     config = CONFIG.format(leader_timeout_seconds=3) + NEW_BLOCKS + settings
     return write_init_inputs(directory, config, tensors | {"head": np.full(8, value, np.float32)})
 

@@ -39,7 +39,8 @@ async def _validate_retry(context: LeaderContext, request: ExtendRequest, number
     if (record := await read_unless_lost(context.state_store.history, number)) is None:
         fault = "but its record is lost, so its values and settings cannot be compared"
     else:
-        entries = (record.manifest.blocks[block.name] for block in request.extension.blocks)
+        names = {block.name for block in request.extension.blocks}  # a private one has no entry
+        entries = (record.manifest.blocks[name] for name in context.layout.blocks if name in names)
         digests = tuple(chunk.digest for entry in entries for chunk in entry.chunks)
         attempts = [a.arguments for a in record.ledger.actions if a.command == EXTEND_COMMAND]
         if digests != request.chunk_digests:
