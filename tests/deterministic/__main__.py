@@ -10,6 +10,7 @@ from functools import partial
 
 from tests.deterministic.combined import run_combined_schedule
 from tests.deterministic.masked import run_masked_schedule
+from tests.deterministic.revalidation import run_revalidation_schedule
 from tests.deterministic.schedule import run_schedule
 
 
@@ -25,7 +26,7 @@ def summarize_schedule(run, seed):
 def summarize_failure(failure):
     """Return the last line that has text, which in a traceback is the exception."""
     lines = filter(None, (line.strip(" +-|") for line in reversed(failure.splitlines())))
-    return next(lines)[:100]
+    return next(lines)[:200]
 
 
 def main():
@@ -36,9 +37,11 @@ def main():
     parser.add_argument("--trace", action="store_true", help="print the first seed's messages")
     parser.add_argument("--combined", action="store_true", help="see combined.py")
     parser.add_argument("--masked", action="store_true", help="see masked.py")
+    parser.add_argument("--revalidation", action="store_true", help="see revalidation.py")
     arguments = parser.parse_args()
     run = run_combined_schedule if arguments.combined else run_schedule
     run = run_masked_schedule if arguments.masked else run
+    run = run_revalidation_schedule if arguments.revalidation else run
     if arguments.trace:
         result = run(arguments.first_seed)
         print(*result.format_trace(), *result.failures, sep="\n")

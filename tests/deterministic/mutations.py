@@ -201,3 +201,20 @@ MUTATIONS = {
         {CHECK_DECLARATION: _ignore_rollback_when_checking}, "P2", ("rollback",)
     ),
 }
+
+# Each validates an accepted update again. Only the schedules of revalidation.py change the inputs.
+REVALIDATION_MUTATIONS = {
+    name: Mutation(
+        {f"blockfed.server.{target}": _return_constant(value)}, "acceptance: .*" + reason
+    )
+    for name, target, value, reason in [
+        (
+            "permissions",
+            "coordinator.state_store.StateStore.find_acceptance",
+            None,
+            "not_permitted",
+        ),
+        ("guard", "coordinator.acceptances.Acceptance.matches_content", False, "max_.*_ratio"),
+        ("weight_limit", "masks.previous_limits.PreviousLimits.get_limit", 0, "invalid_envelope"),
+    ]
+}

@@ -9,6 +9,7 @@ from functools import partial
 from blockfed.protocol.rpc import Role
 from blockfed.testing.history import check_history, events
 from blockfed.testing.history.events import OPERATOR
+from tests.deterministic.acceptance_audit import AcceptanceAuditor
 from tests.deterministic.cluster import Cluster, Node, create_federation
 from tests.deterministic.config import draw_config
 from tests.deterministic.environment import defer_garbage_collection, simulate_environment
@@ -48,6 +49,8 @@ class Simulation:
         self.cluster = Cluster(scheduler, directory, config)
         self.workload = Workload(self.cluster, features)
         self.auditor = Auditor(self.cluster, self.workload)
+        self.acceptance_auditor = AcceptanceAuditor(self.cluster, self.auditor)
+        self.checked_promises = None  # of the history checker; None stands for all
         self.injector = Injector(self.cluster, self.workload, self.auditor, features, steps)
         self.node = None  # has an operator's credentials, and no fault affects it
 
@@ -67,6 +70,8 @@ class Simulation:
         if not self.scheduler.failures:
             self.auditor.check_rollbacks()
             violations = check_history(self.cluster.probe, self.auditor.list_effective_events())
+            if self.checked_promises:
+                violations = [v for v in violations if v.promise in self.checked_promises]
             self.scheduler.failures += map(str, violations)
 
     async def wait_until(self, condition, description, timeout=LIVENESS_TIMEOUT_SECONDS):
@@ -97,6 +102,7 @@ class Simulation:
             "versions": len(self.auditor.versions),
             "updates": sum(len(site.updates) for site in self.workload.sites),
             "voided_rounds": self.auditor.void_count,
+            "resent_updates": self.acceptance_auditor.resend_count,
             "limited_updates": len(self.auditor.list_limited_updates()),
         }
 

@@ -11,7 +11,8 @@ import pytest
 from blockfed.protocol.replicas import LIST_ANCESTORS
 from blockfed.server.replica import history
 from tests.deterministic.combined import run_combined_schedule
-from tests.deterministic.mutations import MUTATIONS
+from tests.deterministic.mutations import MUTATIONS, REVALIDATION_MUTATIONS
+from tests.deterministic.revalidation import run_revalidation_schedule
 from tests.deterministic.schedule import run_schedule
 
 SCHEDULE_COUNT = 200
@@ -53,18 +54,29 @@ def test_combined_schedules_keep_every_promise(first_seed):
     assert list_absent_events() == []
 
 
-@pytest.mark.parametrize("name", MUTATIONS)
-def test_schedules_detect_a_removed_invariant(name):
-    mutation = MUTATIONS[name]
+def assert_mutation_is_detected(mutation, run):
     with mutation.apply():
         for seed in range(MAX_SCHEDULES_PER_MUTATION):
-            failures = run_schedule(seed, mutation.features, mutation.steps).failures
-            if any(re.search(mutation.expected_failure, failure) for failure in failures):
+            if any(re.search(mutation.expected_failure, failure) for failure in run(seed).failures):
                 break
         else:
             pytest.fail(f"no failure matches {mutation.expected_failure!r}")
 
-    assert run_schedule(seed, mutation.features, mutation.steps).failures == []
+    assert run(seed).failures == []
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_schedules_detect_a_removed_invariant(name):
+    mutation = MUTATIONS[name]
+
+    assert_mutation_is_detected(
+        mutation, lambda seed: run_schedule(seed, mutation.features, mutation.steps)
+    )
+
+
+@pytest.mark.parametrize("name", REVALIDATION_MUTATIONS)
+def test_schedules_detect_a_second_validation_of_an_accepted_update(name):
+    assert_mutation_is_detected(REVALIDATION_MUTATIONS[name], run_revalidation_schedule)
 
 
 @pytest.mark.parametrize("seed", [0, 82])

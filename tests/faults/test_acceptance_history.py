@@ -96,17 +96,26 @@ def test_overtaken_update_is_reported_unless_it_was_already_stale(server, delay,
     assert list_promises(server) == promises
 
 
+@pytest.mark.parametrize("is_accepted", [False, True])
 @pytest.mark.parametrize(
-    ("reason", "promises"),
-    [(RefusalReason.NORM_OUTLIER, []), (RefusalReason.BLOCK_NOT_PERMITTED, ["acceptance"])],
+    "reason", sorted({*RefusalReason} - {DUPLICATE, STALE, RefusalReason.BASE_ROLLED_BACK})
 )
-def test_only_the_guard_judges_the_content_of_an_accepted_update(server, reason, promises):
+def test_no_defect_except_a_revocation_ends_an_accepted_update(server, reason, is_accepted):
     update = server.submit_update(0, defect=reason)
-    record_steps(server, update, [Accept])
+    record_steps(server, update, [Accept] * is_accepted)
 
     server.refuse_update(update, reason)
 
-    assert list_promises(server) == promises
+    is_violation = is_accepted and reason is not RefusalReason.SITE_REVOKED
+    assert list_promises(server) == ["acceptance"] * is_violation
+
+
+def test_accepted_update_is_no_duplicate_of_one_without_an_outcome(server):
+    first, _ = submit_two_updates(server, [Accept])
+
+    server.refuse_update(first, DUPLICATE)
+
+    assert list_promises(server) == ["P7", "acceptance"]
 
 
 @pytest.mark.parametrize(

@@ -140,7 +140,7 @@ DOMINATED = [100, 10, 10]
     ("kinds", "promises"),
     [
         (["accept", "refusal"], {"P7", "acceptance"}),
-        (["accept", "refusal", "retry", "commit"], {"P7"}),
+        (["accept", "refusal", "retry", "commit"], {"P7", "acceptance"}),
         (["other_refusal", "refusal"], {"P7"}),
         (["refusal", "refusal"], set()),
         (["refusal", "retry", "commit"], set()),
