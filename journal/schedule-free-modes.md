@@ -47,4 +47,7 @@ match a reference without a federation. Its first run found a loss that the desi
 private parameters, the next job restored the saved ones of the other mode, and 11 units were lost. The history of private steps now follows a switch.
 A new process must still resume its optimizer in the mode in which the last job ended, because `private.safetensors` records no mode.
 
+The digits workload of `benchmarks/learning/stale_weights.py` was run with 3 such optimizers, 2 momenta, 3 round lengths and 3 frequencies of switches.
+The check for stale weights raised in none of those 1,944 rounds, as in 0.3.1.
+
 **Tests.** `tests/torch_adapter/test_schedule_free*.py`.

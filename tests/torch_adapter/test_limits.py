@@ -295,6 +295,36 @@ def test_steps_beyond_the_limit_leave_the_iterate(federation, set_limits, is_con
     assert optimizer.state[model.rare]["z"][:4].tolist() == [1, 1, 0, 0]
 
 
+@pytest.mark.parametrize("load_mode", ["train", "eval"])
+def test_values_at_the_limit_are_in_the_mode_of_the_load(federation, set_limits, load_mode):
+    def take_step(model, optimizer):
+        optimizer.train()
+        model.zero_grad()
+        model(0).backward()
+        optimizer.step()
+
+    def create_trainer(step_count):
+        optimizer = create_schedule_free((model := StepModel()).parameters(), lr=1)
+        for _ in range(step_count):
+            take_step(model, optimizer)
+        getattr(optimizer, load_mode)()
+        return model, optimizer
+
+    set_limits(common=2, rare=1)
+    model, optimizer = create_trainer(20)
+    for training_round in join_federation(model, federation.enroll_site(), timeout=TIMEOUT):
+        for _ in range(4):
+            take_step(model, optimizer)
+            training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+        optimizer.eval()
+        training_round.submit(COUNTS)
+        break
+    federation.commit_updates()
+
+    start, end = (create_trainer(count)[0].rare[0].item() for count in (20, 22))
+    assert federation.fetch_values("rare", 1) == pytest.approx([end - start], abs=0.01)
+
+
 def test_loop_of_rounds_reports_its_examples_for_the_threshold(federation):
     model = StepModel()
     loop = join_federation(model, federation.enroll_site(), timeout=TIMEOUT)
