@@ -154,7 +154,7 @@ def test_largest_acceptances_fit_their_transactions_and_have_checksums_from_leve
 
     asyncio.run(scenario())
 
-    acceptance = Acceptance.decode(state_store.acceptances.by_site[uploads[0].site].encode())
+    acceptance = Acceptance.decode(state_store.acceptances.list_acceptances()[0].encode())
     assert acceptance.unsettled_mask == "0" * MAX_BLOCK_COUNT
     assert acceptance.checksum == (2**64 - 1 if feature_level == 3 else None)
 

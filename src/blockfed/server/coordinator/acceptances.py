@@ -1,7 +1,8 @@
 """What a void must not discard with the sums: that an update was accepted, and with what weight."""
 
 import math
-from collections.abc import Callable, Iterable, Iterator
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import Annotated
 
 from blockfed.aggregation.weights import compute_weight_factor
@@ -55,28 +56,62 @@ class Acceptance(Record):
 
 
 class AcceptanceTable:
-    """Each site's last voided update, as in etcd. The caller holds the state store's lock."""
+    """The voided updates, as in etcd. The caller holds the state store's lock.
+
+    A site has several if a copy of its directory has sent a lower base after a void.
+    """
 
     def __init__(self, leadership: Leadership) -> None:
-        self.by_site: dict[str, Acceptance] = {}
+        self._records: defaultdict[str, dict[str, Acceptance]] = defaultdict(dict)  # by site, key
         self._leadership = leadership
 
-    def load_values(self, values: Iterable[bytes]) -> None:
-        self.by_site = {record.update.site: record for record in map(Acceptance.decode, values)}
+    def load_values(self, values: Mapping[str, bytes]) -> None:
+        self._add_records({key: Acceptance.decode(value) for key, value in values.items()})
 
-    async def save_acceptances(self, acceptances: Iterable[Acceptance]) -> None:
-        changed = {a.update.site: a for a in acceptances if self.by_site.get(a.update.site) != a}
-        for puts in _split_puts((ACCEPTANCE_PREFIX + s, a.encode()) for s, a in changed.items()):
+    def list_acceptances(self) -> list[Acceptance]:
+        return [record for records in self._records.values() for record in records.values()]
+
+    def list_site_acceptances(self, site: str) -> list[Acceptance]:
+        return list(self._records[site].values())
+
+    async def save_acceptances(self, acceptances: Sequence[Acceptance], feature_level: int) -> None:
+        """Each replaces those of its site with the same or a lower base, which it has overtaken."""
+        new = {a.update.site: (_format_key(a.update, feature_level), a) for a in acceptances}
+        changed = {key: a for site, (key, a) in new.items() if self._records[site].get(key) != a}
+        for puts in _split_puts((key, acceptance.encode()) for key, acceptance in changed.items()):
             await self._leadership.write_transaction(Transaction(puts=puts))
-        self.by_site |= changed
+        self._add_records(changed)
+        latest = {site: self._records[site][key] for site, (key, _) in new.items()}
+        await self.prune_acceptances(
+            lambda a: (
+                (other := latest.get(a.update.site, a)) is a
+                or a.update.base_version > other.update.base_version
+            )
+        )
 
     async def prune_acceptances(self, is_pending: Callable[[Acceptance], bool]) -> None:
-        sites = [site for site, acceptance in self.by_site.items() if not is_pending(acceptance)]
-        for start in range(0, len(sites), MAX_BATCH_UPDATES):
-            keys = [ACCEPTANCE_PREFIX + site for site in sites[start : start + MAX_BATCH_UPDATES]]
-            await self._leadership.write_transaction(Transaction(deletes=keys))
-        for site in sites:
-            del self.by_site[site]
+        sites_by_key = {
+            key: site
+            for site, records in self._records.items()
+            for key, acceptance in records.items()
+            if not is_pending(acceptance)
+        }
+        keys = list(sites_by_key)
+        for start in range(0, len(keys), MAX_BATCH_UPDATES):
+            part = keys[start : start + MAX_BATCH_UPDATES]
+            await self._leadership.write_transaction(Transaction(deletes=part))
+        for key, site in sites_by_key.items():
+            del self._records[site][key]
+
+    def _add_records(self, records: Mapping[str, Acceptance]) -> None:
+        for key, acceptance in records.items():
+            self._records[acceptance.update.site][key] = acceptance
+
+
+def _format_key(update: AcceptedUpdate, feature_level: int) -> str:
+    """Release 0.3.1 reads and deletes only one key for each site."""
+    suffix = f"/{update.base_version}" if feature_level >= 4 else ""
+    return f"{ACCEPTANCE_PREFIX}{update.site}{suffix}"
 
 
 def _are_norms_close(norms: dict[str, float], other_norms: dict[str, float]) -> bool:

@@ -33,6 +33,7 @@ from blockfed.server.coordinator.masked_round import (
     run_mask_hints,
 )
 from blockfed.server.coordinator.optimizer_resets import list_reset_blocks
+from blockfed.server.coordinator.precedence import remove_overtaking_uploads
 from blockfed.server.coordinator.prepare import resume_uploads
 from blockfed.server.coordinator.replay import monitor_failed_replays, run_replays
 from blockfed.server.coordinator.seal import SealedRound, seal_round
@@ -97,6 +98,7 @@ class Driver:
             lambda: all(member.report for member in context.pool.members.values()),
             2 * context.federation.cluster.worker_timeout_seconds,
         )
+        remove_overtaking_uploads(context)
         context.end_recovery()
 
     async def _run_step(self) -> None:

@@ -73,17 +73,11 @@ async def _find_withholding_sites(
     if not list_withheld_blocks(open_round.parent.ledger):
         return {}
     limits, settings = await masks.fetch_limits(), state_store.state.settings
-    voided_sites = {
-        site
-        for site in envelopes
-        if (acceptance := state_store.acceptances.by_site.get(site))
-        and state_store.is_acceptance_pending(acceptance)
-    }
     return {
         site: fault
         for site, envelope in envelopes.items()
         if site not in invalid_sites
-        and site not in voided_sites
+        and not state_store.list_pending_acceptances(site)
         and site not in open_round.updates
         and (fault := describe_withholding(open_round, settings, limits, envelope.header))
     }

@@ -25,6 +25,14 @@ def has_earlier_update(context: LeaderContext, site: SiteRecord, declaration: De
     return True
 
 
+def remove_overtaking_uploads(context: LeaderContext) -> None:
+    """A worker may report a grant that an earlier leader withdrew for its site's other update."""
+    for upload in list(context.uploads.by_site.values()):
+        site = context.state_store.sites.get(upload.site)
+        if site and has_earlier_update(context, site, upload.declaration):
+            context.uploads.remove_upload(upload)
+
+
 def _find_earlier_update(
     context: LeaderContext, site: SiteRecord, declaration: Declaration
 ) -> str | None:
@@ -39,18 +47,17 @@ def _find_earlier_update(
             and state_store.check_declaration(site, update.declaration) is None
         ):
             return update.declaration.update_id
-    acceptance = state_store.acceptances.by_site.get(site.name)
-    if (
-        acceptance
-        and acceptance.update.base_version <= base_number
-        and acceptance.update.update_id != declaration.update_id
-        and state_store.is_acceptance_pending(acceptance)
-    ):
-        update_id, persisted = (
-            acceptance.update.update_id,
-            context.persisted.list_site_updates(site.name),
-        )
-        is_persisted = any(update.declaration.update_id == update_id for update in persisted)
-        if is_persisted or context.dropped_update_ids.get(site.name) != update_id:
+    persisted_ids = {
+        u.declaration.update_id for u in context.persisted.list_site_updates(site.name)
+    }
+    for acceptance in state_store.list_pending_acceptances(site.name):
+        update_id = acceptance.update.update_id
+        if (
+            acceptance.update.base_version <= base_number
+            and update_id != declaration.update_id
+            and (
+                update_id in persisted_ids or context.dropped_update_ids.get(site.name) != update_id
+            )
+        ):
             return update_id
     return None

@@ -140,9 +140,7 @@ class StateStore:
         state_store.refusals.add_records(
             map(RefusalRecord.decode, refusal_values), open_round.number
         )
-        state_store.acceptances.load_values(
-            (await store.get_prefix(keys.ACCEPTANCE_PREFIX)).values()
-        )
+        state_store.acceptances.load_values(await store.get_prefix(keys.ACCEPTANCE_PREFIX))
         if secure_aggregation:
             await state_store._load_weight_capacity(store)
         state_store._multipliers = {
@@ -204,14 +202,16 @@ class StateStore:
 
     def find_acceptance(self, site: str, declaration: Declaration) -> Acceptance | None:
         """Return the acceptance of a voided update that can still count."""
-        acceptance = self.acceptances.by_site.get(site)
-        is_valid = (
-            acceptance
-            and acceptance.matches_declaration(declaration)
-            and self.is_acceptance_pending(acceptance)
-            and declaration.base.digest == self.history.get_digest(declaration.base.number)
-        )
-        return acceptance if is_valid else None
+        for acceptance in self.list_pending_acceptances(site):
+            if acceptance.matches_declaration(declaration) and (
+                declaration.base.digest == self.history.get_digest(declaration.base.number)
+            ):
+                return acceptance
+        return None
+
+    def list_pending_acceptances(self, site: str) -> list[Acceptance]:
+        acceptances = self.acceptances.list_site_acceptances(site)
+        return list(filter(self.is_acceptance_pending, acceptances))
 
     def is_acceptance_pending(self, acceptance: Acceptance) -> bool:
         """Return whether the update can still count. Only a later round can find it stale."""
@@ -447,7 +447,7 @@ class StateStore:
             acceptances.append(acceptance)
             if len(acceptances) % MAX_BATCH_UPDATES == 0:
                 await asyncio.sleep(0)  # a large round takes longer than the leader timeout
-        await self.acceptances.save_acceptances(acceptances)
+        await self.acceptances.save_acceptances(acceptances, self.state.feature_level)
 
     async def _load_weight_capacity(self, store: MetadataStore) -> None:
         """A leader of release 0.3.1 ignores the key, so the round's updates have precedence."""
@@ -456,7 +456,9 @@ class StateStore:
         accepted = (envelope.header.weight_capacity for envelope in self.round.envelopes.values())
         voided = (
             acceptance.weight_capacity
-            for acceptance in filter(self.is_acceptance_pending, self.acceptances.by_site.values())
+            for acceptance in filter(
+                self.is_acceptance_pending, self.acceptances.list_acceptances()
+            )
             if acceptance.round_number == self.round.number
         )
         capacity = next(accepted, None) or next(voided, None)

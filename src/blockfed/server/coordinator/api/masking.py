@@ -69,7 +69,7 @@ def _list_pending_sites(context: LeaderContext) -> set[str]:
     """Return the sites with an accepted, voided, persisted or uploading update."""
     state_store = context.state_store
     acceptances = filter(
-        state_store.is_acceptance_pending, state_store.acceptances.by_site.values()
+        state_store.is_acceptance_pending, state_store.acceptances.list_acceptances()
     )
     return {
         *state_store.round.envelopes,
