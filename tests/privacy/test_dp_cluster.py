@@ -214,6 +214,23 @@ def test_continuous_loop_ends_at_the_budget(cluster, directory):
     assert count_charged_steps(directory) == PLANNED_STEP_COUNT
 
 
+@pytest.mark.parametrize("has_unfinished_step", [False, True])
+def test_interruption_sends_the_copied_private_step(cluster, directory, has_unfinished_step):
+    trainer = create_trainer(model := create_model(), directory)
+
+    block = join_continuously(model, directory, trainer.example_counts)
+    with contextlib.suppress(KeyboardInterrupt), block as site:
+        trainer.take_step()
+        site.finish_step()
+        site.copy_progress()
+        expected = model[0].weight.clone()
+        trainer.take_step() if has_unfinished_step else model[0].weight.data.zero_()
+        raise KeyboardInterrupt
+
+    assert [update.step_count for update in commit_updates(cluster)] == [1]
+    assert torch.equal(model[0].weight, expected)
+
+
 def test_declaration_is_the_same_without_patients(cluster, directory, sent_requests):
     declarations = []
     for patients in (torch.randn(500, 4), torch.zeros(3, 4), []):

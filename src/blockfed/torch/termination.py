@@ -121,8 +121,6 @@ class Termination:
             self._is_deferred = was_deferred
             self._deliver_signals()
 
-    defer_interrupt_if_requested = defer_exit
-
     def call_deferred_handler(self, number: int = signal.SIGTERM) -> None:
         if _is_main_thread() and (call := self._deferred_calls.pop(number, None)):
             call()
@@ -219,12 +217,6 @@ class Termination:
             self._timer.cancel()
             self._timer.join()  # its signal must not reach another handler
         self._timer, self._is_overdue = None, False
-
-
-@contextlib.contextmanager
-def defer_interrupt() -> Iterator[Callable[[], bool]]:
-    with termination.defer_exit():
-        yield lambda: termination.is_interrupted
 
 
 def _wrap_handler(number: int, function: Callable[..., None]) -> None:
