@@ -2,7 +2,7 @@
 
 Sites delegate chunks, workers compact uploads, and replicas vote early and without old records.
 The operator changes the encodings and freezes a block, a site fetches by number, one site's count
-is limited, and exited sites stay offline until their updates count.
+is limited, and exited sites stay offline until their updates count. Every third seed voids a round.
 """
 
 import asyncio
@@ -16,6 +16,7 @@ from blockfed.concurrency import run_all
 from blockfed.protocol import workers
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.server.coordinator import early_vote, uploads
+from blockfed.server.coordinator.state import BATCH_PREFIX
 from blockfed.server.replica import history
 from blockfed.server.worker import shard
 from blockfed.site.precision import PrecisionSelector
@@ -33,7 +34,7 @@ ADDED_STEPS = (workers.READ_PARTIAL_SUMS.path, workers.COMPACT.path)
 
 def run_combined_schedule(seed):
     config = _draw_combined_config(random.Random(seed))
-    scenario = _Scenario()
+    scenario = _Scenario(has_void=seed % 3 == 0)
     with force_mechanisms(config, has_compaction=seed % 2) as mocks:
         result = schedule.run_schedule(seed, config=config, scenario=scenario.run)
     counts = {name: function.call_count for name, function in mocks.items()}
@@ -97,7 +98,8 @@ async def _draw_precision(_, sizes):
 
 
 class _Scenario:
-    def __init__(self):
+    def __init__(self, has_void):
+        self._has_void = has_void
         self.counts = {"setting_changes": 0, "reads_by_number": 0, "lasting_exits": 0}
 
     async def run(self, simulation):
@@ -108,6 +110,7 @@ class _Scenario:
                 self._repeat_action(self._change_settings, 10),
                 self._repeat_action(self._read_by_number, 0.3),
                 *(self._repeat_action(self._exit_site, 10, s) for s in simulation.workload.sites),
+                *([self._void_round()] if self._has_void else []),
             ]
         )
         with simulation.injector.inject_lasting_fault():
@@ -118,6 +121,18 @@ class _Scenario:
         while self._scheduler.now < schedule.FAULT_SECONDS:
             await asyncio.sleep(self._scheduler.draw_seconds(0.1, max_interval_seconds))
             await action(*arguments)
+
+    async def _void_round(self):
+        simulation, cluster = self._simulation, self._simulation.cluster
+        await asyncio.sleep(self._scheduler.random.uniform(0, schedule.FAULT_SECONDS))
+        await simulation.wait_until(lambda: cluster.consensus.read_prefix(BATCH_PREFIX), "a batch")
+        simulation.auditor.is_void_justified = True
+        for node in cluster.workers:
+            if node.is_running:
+                simulation.injector.crash_node(node, 1)
+        await simulation.wait_until(
+            lambda: all(node.is_running for node in cluster.workers), "the workers restart"
+        )
 
     async def _change_settings(self):
         cluster = self._simulation.cluster

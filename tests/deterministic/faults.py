@@ -115,11 +115,7 @@ class Injector:
         enabled = [name for name in MESSAGE_FAULTS if name in self._features]
         self._fabric.faults = MessageFaults(**dict.fromkeys(enabled, rate))
         self._cluster.consensus.delay_probability = rate * ("store_delay" in self._features)
-        config = self._cluster.config
-        has_large_site = config.first_site_example_count > 1000  # its first limit voids a round
-        self._auditor.is_void_justified = (
-            bool(enabled) or config.worker_count == 1 or has_large_site
-        )
+        self._auditor.is_void_justified |= bool(enabled) or self._cluster.config.worker_count == 1
         if "full_replica" in self._features:
             self.fill_disk(self._cluster.replicas[-1], seconds)
         with contextlib.suppress(TimeoutError):

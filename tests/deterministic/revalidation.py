@@ -112,7 +112,6 @@ async def _submit_again(simulation, site):
 
 async def _crash_workers_and_site(simulation, site):
     """The site may miss the extension of the voided round, and then resends in a later one."""
-    simulation.auditor.is_void_justified = True
     for node in (*simulation.cluster.workers, site.node):
         if node.is_running:
             seconds = simulation.scheduler.random.uniform(0, 25 if node is site.node else 1)
