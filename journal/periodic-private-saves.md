@@ -45,6 +45,9 @@ Unless all agree, the gathered values go to a conflict file. Nothing is gathered
 | A layer that was unfrozen later mixed two steps | A boundary covers every parameter and buffer. |
 | A hung rank kept the job alive for 30 minutes | After an exception or Ctrl-C, the continuous loop waits 10 s for any rank. `join_federation` cannot tell those from `break`, and waits as before. |
 
+The first trigger was repeated under `torchrun` with three CPU ranks, once for each loop and signal: rank 0 slept, and the others were blocked in a step. All four jobs left `progress.safetensors` and the private block of their last step.
+`torchrun` ended 16 to 17 s after the signal, but 27 s after SIGTERM in the continuous loop, which is close to its limit of 30 s.
+
 **Limits.** Steps after the last periodic save are lost by SIGKILL, or if a rank never leaves. After SIGTERM, a rank that is busy outside collectives still gets 30 s, which a scheduler may not grant. An exception that reaches every rank of `join_federation` inside an edit or an optimizer step is saved like a `break`.
 Nothing here has run on NCCL.
 
