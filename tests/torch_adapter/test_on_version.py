@@ -165,15 +165,17 @@ def validate_model(model, phase):
         time.sleep(TIMEOUT)  # until SystemExit
 
 
-def run_round(model, directory, phase):
+def run_round(model, directory, phase, has_copy):
     with contextlib.closing(join_federation(model, directory, timeout=TIMEOUT)) as rounds:
         training_round = next(rounds)
         train_step(model)
+        if has_copy:
+            training_round.copy_progress()
         validate_model(model, phase)
         training_round.submit({"all": 16})
 
 
-def run_block(model, directory, phase, has_copy=False):
+def run_block(model, directory, phase, has_copy):
     with join_continuously(model, directory, {"all": 16}, timeout=TIMEOUT) as site:
         train_step(model)
         site.finish_step()
@@ -182,20 +184,17 @@ def run_block(model, directory, phase, has_copy=False):
         validate_model(model, phase)
 
 
-def run_block_with_copy(model, directory, phase):
-    run_block(model, directory, phase, has_copy=True)
-
-
-@pytest.mark.parametrize("run_job", [run_round, run_block, run_block_with_copy])
+@pytest.mark.parametrize("has_copy", [False, True])
+@pytest.mark.parametrize("run_job", [run_round, run_block])
 @pytest.mark.parametrize("phase", ["entry", "exit", "sigterm"])
-def test_merged_adapter_enters_no_update(cluster, run_job, phase):
+def test_merged_adapter_enters_no_update(cluster, run_job, phase, has_copy):
     cluster.close_round(TIMEOUT)
     cluster.operator.roll_back(0, TIMEOUT)
     model, directory = build_model(), cluster.enroll_site(uuid.uuid4().hex)
     initial = copy_state(model)
 
     with contextlib.suppress(SystemExit):
-        run_job(model.train(phase != "entry"), directory, phase)
+        run_job(model.train(phase != "entry"), directory, phase, has_copy)
     assert model[0].is_merged == (phase != "entry")
     with join_continuously(build_model(), directory, {"all": 16}, timeout=TIMEOUT):
         pass  # it sends saved progress
@@ -203,7 +202,7 @@ def test_merged_adapter_enters_no_update(cluster, run_job, phase):
 
     state = fetch_state(directory)
     assert_close(state["0.weight"], initial["0.weight"])
-    is_dropped = (run_job, phase) == (run_block, "sigterm")  # unmerging leaves rounding errors
+    is_dropped = phase == "sigterm" and not has_copy  # unmerging leaves rounding errors
     assert torch.equal(state["0.adapter"], initial["0.adapter"]) == is_dropped
 
 
