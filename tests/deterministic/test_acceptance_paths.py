@@ -1,11 +1,14 @@
-"""Neither a retry nor another update of its site costs a voided update its acceptance."""
+"""Neither a retry nor another update of its site displaces a voided or a persisted update."""
 
 import asyncio
+import math
+from unittest import mock
 
 import pytest
 
-from blockfed.protocol import control, sites
+from blockfed.protocol import control, persistence, sites
 from blockfed.security.grants import sign_grant
+from blockfed.server.coordinator import replay
 from tests.deterministic.test_accepted_updates import change_site, close_round, void_round
 from tests.deterministic.test_operator_commands import run_until_checked
 from tests.deterministic.test_persistence import accept_all_sites, get_context, set_paused
@@ -115,6 +118,46 @@ def test_upload_with_a_grant_of_an_earlier_leader_does_not_overtake_a_voided_upd
         simulation.cluster.workers[0].service.staging.open_upload(grant)
 
         await asyncio.sleep(30)
+
+        await restart_and_expect_commit(simulation, site, update)
+
+    run_until_checked(scenario)
+
+
+@pytest.mark.parametrize("is_rival_persisted", [False, True])
+def test_later_update_of_the_same_base_waits_for_a_persisted_unaccepted_one(is_rival_persisted):
+    async def scenario(simulation):
+        number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
+        simulation.workload.is_stopping, blocked_ids = True, None
+        await close_round(simulation, number)
+
+        def drop_message(step, _is_reply, _caller, _callee, message):
+            is_blocked = isinstance(message, sites.SubmitRequest) and (
+                blocked_ids is None or message.declaration.update_id in blocked_ids
+            )
+            return math.inf if is_blocked or step == persistence.RESTAGE.path else None
+
+        async def submit_new_update(is_persisted):
+            update = site._create_update(await fetch_version(simulation, site))
+            await submit_update(simulation, site, update)
+            if is_persisted:  # a process persists the unaccepted updates that it has resumed
+                site.node.crash()
+                site.node.start()
+                await fetch_version(simulation, site)
+                task = site.node.loop.create_task(site.persist_updates())
+                await simulation.wait_until(task.done, "the update is persisted")
+                assert task.result()
+            return update
+
+        simulation.cluster.fabric.step_observers.append(drop_message)
+        update = await submit_new_update(is_persisted=True)
+        await submit_new_update(is_rival_persisted)
+        with mock.patch.object(replay, "_is_replayable", return_value=False):
+            simulation.injector.crash_node(simulation.cluster.find_leader(), 1)
+            blocked_ids = {update.declaration.update_id}
+            await asyncio.sleep(60)
+        simulation.cluster.fabric.step_observers.remove(drop_message)
+        site.node.crash()
 
         await restart_and_expect_commit(simulation, site, update)
 

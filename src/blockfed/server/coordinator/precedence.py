@@ -39,18 +39,22 @@ def _find_earlier_update(
     state_store, base_number = context.state_store, declaration.base.number
     if site.name in state_store.round.sealed_updates:
         return None
-    for update in context.persisted.list_site_updates(site.name):
+    persisted = sorted(context.persisted.list_site_updates(site.name), key=lambda u: u.persisted_id)
+    acceptances = state_store.list_pending_acceptances(site.name)
+    # Of one base, the accepted update counts, or else the one that was persisted first.
+    precedes_same_base = any(a.update.update_id == declaration.update_id for a in acceptances)
+    for update in persisted:
+        precedes_same_base |= update.declaration.update_id == declaration.update_id
+        max_base_number = base_number - 1 if precedes_same_base else base_number
         if (
-            update.declaration.base.number < base_number
+            update.declaration.base.number <= max_base_number
             and update.credential_id == site.credential_id
             and (site.name, update.declaration.update_id) not in state_store.refusals.records
             and state_store.check_declaration(site, update.declaration) is None
         ):
             return update.declaration.update_id
-    persisted_ids = {
-        u.declaration.update_id for u in context.persisted.list_site_updates(site.name)
-    }
-    for acceptance in state_store.list_pending_acceptances(site.name):
+    persisted_ids = {u.declaration.update_id for u in persisted}
+    for acceptance in acceptances:
         update_id = acceptance.update.update_id
         if (
             acceptance.update.base_version <= base_number
