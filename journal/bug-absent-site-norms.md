@@ -1,5 +1,7 @@
 # Absent sites set the norm limit for ever
 
+[Final verdicts](final-verdicts.md) have since replaced the review of accepted updates and the correction for drift.
+
 **Found by** a test of the limits that the documents admitted, by a model. With five of nine sites absent for 100
 rounds, a 1,000-fold fault was counted, or all 20 honest updates were refused.
 

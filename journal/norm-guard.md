@@ -1,5 +1,7 @@
 # The norm guard
 
+[Final verdicts](final-verdicts.md) have since replaced the review of accepted updates and the correction for drift.
+
 ## Problem
 
 The guard must refuse a site whose deltas are 1,000 times too large, and never an honest site, even

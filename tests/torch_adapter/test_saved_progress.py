@@ -224,6 +224,21 @@ def test_refusal_that_another_client_received_drops_the_progress(tmp_path):
         assert not run_job(site_directory).rare[:-1].any()
 
 
+def test_fault_that_held_its_block_is_refused_and_dropped_in_the_next_round(tmp_path):
+    with StepFederation(tmp_path) as federation:
+        model, site_directory = StepModel(), federation.enroll_site()
+        with join_site(model, site_directory) as site:
+            model.rare.data[0] = 1e6
+            site.finish_step()
+        federation.submit_rare_update()
+        federation.commit_updates(2)
+
+        run_job(site_directory, [1])
+
+        assert federation.operator.get_status(TIMEOUT).update_counts["refused"] == 1
+        assert run_job(site_directory).rare[0] == federation.fetch_values("rare", 1)[0] == 0
+
+
 def test_file_of_release_0_3_0_is_resumed(federation):
     path = (site_directory := save_held_progress(federation)) / "progress.safetensors"
     with safe_open(path, "pt") as file:
