@@ -162,3 +162,24 @@ def test_later_update_of_the_same_base_waits_for_a_persisted_unaccepted_one(is_r
         await restart_and_expect_commit(simulation, site, update)
 
     run_until_checked(scenario)
+
+
+def test_lower_multiplier_does_not_turn_the_retry_of_a_refused_masked_update_into_an_acceptance():
+    async def scenario(simulation):
+        number, site = await accept_all_sites(simulation), simulation.workload.sites[0]
+        simulation.workload.is_stopping = True
+        await close_round(simulation, number)
+        update = site._create_update(await fetch_version(simulation, site))
+        await change_site(simulation, is_read_only=True)
+        await submit_update(simulation, site, update)
+        await simulation.wait_until(lambda: update.outcome, "the refusal")
+        await change_site(simulation, is_read_only=False, weight_multiplier=0.9)
+        update.outcome = None
+
+        await submit_update(simulation, site, update)
+
+        await set_paused(simulation, False)
+        await simulation.wait_until(lambda: update.outcome, "the retry has an outcome")
+        assert update.outcome.refusal_reason == "block_not_permitted"
+
+    run_until_checked(scenario, is_masked=True)

@@ -230,7 +230,7 @@ class UpdateDelivery:
                 await asyncio.to_thread(record_refused_update, self._directory, update_id)
             else:  # the leader may still expect a resend
                 await asyncio.to_thread(self._record_dropped_update, update_id)
-            if update.declaration.envelope and not isinstance(error, CorruptOutboxError):
+            if update.declaration.envelope and _depends_on_masking(error):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
             self._outbox.remove_entry(
                 update.entry, is_corrupt=isinstance(error, CorruptOutboxError)
@@ -427,6 +427,13 @@ class UpdateDelivery:
         self._selector.sample = get_measured_sample() or self._selector.sample
         update.accepted_or_done.set()
         return await sender.wait_until_committed()
+
+
+def _depends_on_masking(error: Exception) -> bool:
+    """Return whether other masking parameters can avoid `error`. Any other refusal stays final."""
+    if isinstance(error, UpdateRefusedError):
+        return error.reason in (RefusalReason.INVALID_ENVELOPE, RefusalReason.INVALID_EXAMPLE_COUNT)
+    return isinstance(error, PolicyError)
 
 
 def _get_base_number(update: PendingUpdate) -> int:
