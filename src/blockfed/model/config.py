@@ -215,10 +215,11 @@ def list_modalities(blocks: Iterable[BlockConfig]) -> list[str]:
 
 
 class ModelConfig(Record):
-    """Glob patterns for the floating-point tensors that are not parameters."""
+    """Glob patterns for the floating-point tensors whose kind is not the default."""
 
     buffers: tuple[str, ...] = ()  # in addition to *.running_mean and *.running_var
     constants: tuple[str, ...] = ()
+    parameters: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # although named like statistics
     # The shared running means and variances among these tensors are constants.
     frozen_statistics: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
     # Lookup tables, in addition to the detected ones. They are constants unless listed as trained.

@@ -38,7 +38,7 @@ def build_extension(
     merged_metadata = {**schema.file_metadata, **file_metadata}
     if METADATA_KEY in merged_metadata:  # it replaces the detection by name for every tensor
         merged_metadata[METADATA_KEY] = json.dumps(_detect_tables(schema, headers, file_metadata))
-    new = build_schema(config, all_headers, merged_metadata)
+    new = build_schema(config, all_headers, merged_metadata, schema.tensors)
     _validate_existing_tensors(schema, new, headers, list_configured_tensors(config, all_headers))
     existing_names = {block.name for block in schema.blocks}
     if not (blocks := tuple(b for b in config.blocks if b.name not in existing_names)):

@@ -5,7 +5,7 @@ import fnmatch
 import math
 import re
 import sys
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from enum import StrEnum
 from functools import cached_property
 from typing import Annotated
@@ -14,7 +14,12 @@ from pydantic import Field
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, EncodingConfig, FederationConfig
-from blockfed.model.dtypes import NUMPY_NAMES, TRAINABLE_DTYPES, get_dtype
+from blockfed.model.dtypes import (
+    NUMPY_NAMES,
+    TRAINABLE_DTYPES,
+    describe_unsupported_dtype,
+    get_dtype,
+)
 from blockfed.model.lookup_tables import (
     MIN_VOCABULARY_SIZE,
     IndexSource,
@@ -26,6 +31,7 @@ from blockfed.model.lookup_tables import (
     select_large_tables,
 )
 from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.model.statistics import find_possible_statistics, get_buffer_key
 
 DEFAULT_BUFFER_PATTERNS = ("*.running_mean", "*.running_var", "running_mean", "running_var")
 
@@ -121,14 +127,27 @@ def build_schema(
     config: FederationConfig,
     headers: Mapping[str, TensorHeader],
     file_metadata: Mapping[str, str] | None = None,
+    existing_names: Collection[str] = (),
 ) -> Schema:
-    """Assign each tensor in `headers` to its block, or raise an error that names the cause."""
+    """Assign each tensor in `headers` to its block, or raise an error that names the cause.
+
+    `existing_names` are those of a running model, whose kinds need no declaration.
+    """
     metadata = dict(sorted((file_metadata or {}).items()))
     blocks_by_tensor = _assign_blocks(config, headers, metadata)
     constant_names = set(
         _match_patterns(config.model.constants, sorted(headers), "model.constants")
     )
     buffer_names = set(_match_patterns(config.model.buffers, sorted(headers), "model.buffers"))
+    patterns = config.model.parameters
+    declared_names = buffer_names.union(
+        _match_patterns(patterns, sorted(headers), "model.parameters")
+    )
+    for name in headers.keys() - declared_names:
+        if metadata.get(get_buffer_key(name)) == "true":
+            buffer_names.add(name)
+        elif is_extra_state(name):
+            constant_names.add(name)
     patterns = config.model.frozen_statistics
     frozen_names = _match_patterns(patterns, sorted(headers), "model.frozen_statistics")
     frozen_names = [name for name in frozen_names if not blocks_by_tensor[name].private]
@@ -148,7 +167,7 @@ def build_schema(
     for name, header in sorted(headers.items()):
         block = blocks_by_tensor[name]
         if header.dtype not in NUMPY_NAMES:
-            raise ConfigurationError(f"tensor {name!r} has the unsupported dtype {header.dtype}")
+            raise ConfigurationError(describe_unsupported_dtype(name, header.dtype))
         if name in constant_names or get_dtype(header.dtype).kind in "biu":
             kind = TensorKind.CONSTANT
         elif header.dtype in TRAINABLE_DTYPES or block.private:
@@ -157,9 +176,21 @@ def build_schema(
             raise ConfigurationError(
                 f"tensor {name!r} has dtype {NUMPY_NAMES[header.dtype]}, but aggregation is in "
                 "float32; convert it to float32 or list it in model.constants"
+                + ("; torch.view_as_real converts it exactly" if header.dtype == "C64" else "")
             )
         tensors[name] = TensorSchema(
             dtype=header.dtype, shape=header.shape, block=block.name, kind=kind
+        )
+    if ambiguous_names := [
+        name
+        for name in find_possible_statistics(headers).difference(declared_names, existing_names)
+        if tensors[name].kind is TensorKind.PARAMETER and not blocks_by_tensor[name].private
+        if get_buffer_key(name) not in metadata
+    ]:
+        raise ConfigurationError(
+            f"tensors {format_names(ambiguous_names)} are named like running statistics, which "
+            "become invalid if their deltas are added; list them in model.buffers to average "
+            "them, in model.constants, or in model.parameters if an optimizer trains them"
         )
     return Schema(
         chunk_bytes=config.cluster.chunk_bytes,
@@ -189,6 +220,19 @@ def validate_tie(block_names: Mapping[str, str | None]) -> None:
         raise ConfigurationError(
             f"tied tensors are in different blocks: {members}; put them in one block or untie them"
         )
+
+
+def validate_overlaps(
+    pairs: Iterable[tuple[str, str]], tensors: Mapping[str, TensorSchema]
+) -> None:
+    """Raise if a pair of `tensors` that shares elements is in two blocks."""
+    for pair in pairs:
+        validate_tie({name: tensors[name].block for name in pair if name in tensors})
+
+
+def is_extra_state(name: str) -> bool:
+    """Return whether `name` is the state dict's key for a result of `get_extra_state`."""
+    return name.rpartition(".")[2] == "_extra_state"
 
 
 def format_names(names: Collection[str], limit: int = 8) -> str:
@@ -254,6 +298,9 @@ def _match_patterns(patterns: Sequence[str], sorted_names: list[str], owner: str
         names = sorted_names[start:stop]
         matches = [pattern] if pattern in names else fnmatch.filter(names, pattern)
         if not matches:
-            raise ConfigurationError(f"pattern {pattern!r} of {owner} matches no tensor")
+            message = f"pattern {pattern!r} of {owner} matches no tensor"
+            if prefixed_names := fnmatch.filter(sorted_names, f"*.{pattern}"):
+                message += f"; add the prefix of {prefixed_names[0]!r} to match that one"
+            raise ConfigurationError(message)
         matched_names += matches
     return matched_names

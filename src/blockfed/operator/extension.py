@@ -10,6 +10,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.extension import build_extension, select_new_settings
 from blockfed.model.layout import Chunk
 from blockfed.model.record import Digest, compute_digest
+from blockfed.model.schema import validate_overlaps
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import (
     CHECK_EXTENSION,
@@ -35,9 +36,12 @@ async def extend_model(leader: LeaderClient, config_path: Path, model_path: Path
     layout, status = (await fetch_profile(leader)).layout, await leader.call(GET_STATUS, Empty())
     if status.feature_level < 2:
         raise ConfigurationError("model extend needs feature level 2; upgrade every server")
+    model.merge_ties(layout.schema.tensors)
     extension = build_extension(
         layout.schema, status.settings, config, model.headers, model.metadata
     )
+    new_overlaps = [pair for pair in model.overlaps if extension.tensors.keys() & pair]
+    validate_overlaps(new_overlaps, layout.schema.tensors | extension.tensors)
     chunks = layout.select_extensions((*layout.extensions, extension)).chunks[len(layout.chunks) :]
     digests = await asyncio.to_thread(
         lambda: tuple(compute_digest(read_initial_chunk(model, chunk)) for chunk in chunks)

@@ -13,8 +13,9 @@ from pydantic import ValidationError
 from blockfed.client.version_cache import Version
 from blockfed.client.version_file import BASE_VERSION_KEY, write_version_file
 from blockfed.errors import ConfigurationError
+from blockfed.model.dtypes import is_quantized_dtype
 from blockfed.model.manifest import VersionId
-from blockfed.model.schema import Schema
+from blockfed.model.schema import Schema, is_extra_state, validate_overlaps
 from blockfed.site.tensor_names import match_names
 from blockfed.storage.checkpoint import Checkpoint
 
@@ -51,14 +52,22 @@ def read_base_version(trained_path: Path, base_path: Path | None) -> VersionId:
 
 
 class TrainedFile(Mapping[str, NDArray[Any]]):
-    """A trainer's output, without wrapper prefixes and the second names of tied tensors."""
+    """A trainer's output, without wrapper prefixes, aliases, extra state and a quantized base."""
 
     def __init__(self, path: Path, schema: Schema) -> None:
         self._file = Checkpoint(path)
         aliases = {key for key, name in schema.file_metadata.items() if name in schema.tensors}
         matches = match_names(aliases.union(schema.tensors), set(self._file))
+        tensors = {name: schema.tensors[k] for k, name in matches.items() if k in schema.tensors}
+        validate_overlaps(self._file.overlaps, tensors)
+        known_names = set(matches.values())
+        known_names.update(*(tie for tie in self._file.ties if known_names.intersection(tie)))
         # The encoder reports the names that the schema lacks.
-        self._names = {name: name for name in sorted(set(self._file) - set(matches.values()))}
+        self._names = {
+            name: name
+            for name in sorted(set(self._file) - known_names)
+            if not (is_extra_state(name) or is_quantized_dtype(self._file.headers[name].dtype))
+        }
         self._names |= {key: name for key, name in matches.items() if key in schema.tensors}
         for alias in sorted(aliases & matches.keys()):  # a saver keeps any one name of a tie
             self._names.setdefault(schema.file_metadata[alias], matches[alias])

@@ -6,7 +6,14 @@ from collections.abc import Collection, Iterable
 COMPILED_COMPONENT = "_orig_mod"  # added by torch.compile
 PARALLEL_COMPONENT = "module"  # added by DataParallel and DistributedDataParallel
 OPACUS_COMPONENT = "_module"  # added by GradSampleModule
-WRAPPER_COMPONENTS = (COMPILED_COMPONENT, PARALLEL_COMPONENT, OPACUS_COMPONENT)
+WRAPPER_COMPONENTS = (
+    COMPILED_COMPONENT,
+    PARALLEL_COMPONENT,
+    OPACUS_COMPONENT,
+    "_checkpoint_wrapped_module",  # added by activation checkpointing
+    "_fsdp_wrapped_module",
+    "_forward_module",  # added by Lightning
+)
 
 
 def normalize_name(name: str) -> str:

@@ -3,7 +3,7 @@
 import contextlib
 import glob
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +14,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
 from blockfed.storage.model_file import ModelFile
+from blockfed.storage.rank_files import validate_file_content, validate_file_name
 from blockfed.storage.state_dict_file import StateDictFile, is_state_dict_file
 
 INDEX_PATTERN = "*.index*.json"
@@ -33,9 +34,14 @@ class Checkpoint(Mapping[str, NDArray[Any]]):
         self._files: dict[str, ModelFile | StateDictFile] = {}  # by tensor name
         self.metadata: dict[str, str] = {}
         self.shard_metadata: dict[Path, Mapping[str, str]] = {}  # of every file that is read
+        self.overlaps: list[tuple[str, str]] = []  # the names of tensors that share elements
+        self.ties: list[list[str]] = []  # the names of each tensor that has several
         paths_by_tensor: dict[str, Path] = {}
         for shard_path, expected_names in _list_shards(path).items():
-            file = (StateDictFile if is_state_dict_file(shard_path) else ModelFile)(shard_path)
+            file = _open_file(shard_path, is_indexed=bool(expected_names))
+            if isinstance(file, StateDictFile):
+                self.overlaps += file.overlaps
+                self.ties += file.ties
             if missing_names := expected_names - file.headers.keys():
                 raise ConfigurationError(
                     f"shard {shard_path} lacks tensors that its index lists: "
@@ -53,6 +59,17 @@ class Checkpoint(Mapping[str, NDArray[Any]]):
                     raise ConfigurationError(f"the shards of {path} differ in metadata key {key!r}")
         self.headers = {name: file.headers[name] for name, file in self._files.items()}
 
+    def merge_ties(self, existing_names: Collection[str] = ()) -> None:
+        """Keep one name of each tie, and map the others to it in the metadata, like safetensors.
+
+        `existing_names`, which a running model stores, are all kept.
+        """
+        for names in self.ties:
+            kept_names = [name for name in names if name in existing_names] or names[:1]
+            for alias in set(names).difference(kept_names):
+                self.metadata[alias] = kept_names[0]
+                del self.headers[alias]
+
     def __getitem__(self, name: str) -> NDArray[Any]:
         return self._files[name][name]
 
@@ -64,6 +81,13 @@ class Checkpoint(Mapping[str, NDArray[Any]]):
 
     def __len__(self) -> int:
         return len(self.headers)
+
+
+def _open_file(path: Path, *, is_indexed: bool) -> ModelFile | StateDictFile:
+    validate_file_name(path)
+    file = StateDictFile(path) if is_state_dict_file(path) else ModelFile(path)
+    validate_file_content(path, file.headers, file.metadata, is_indexed=is_indexed)
+    return file
 
 
 def _list_shards(path: Path) -> dict[Path, set[str]]:
@@ -85,11 +109,14 @@ def _list_directory_shards(directory: Path) -> dict[Path, set[str]]:
         if paths := [directory / name for name in sorted(glob.glob(pattern, root_dir=directory))]:
             shards = _list_shards(paths[0])
             if other_names := [path.name for path in paths if path not in shards]:
+                _open_file(paths[0], is_indexed=bool(shards[paths[0]]))  # they may be ranks' files
                 raise ConfigurationError(
                     f"directory {directory} holds several checkpoints: {paths[0].name!r} and "
                     f"{format_names(other_names)}; pass the file of one"
                 )
             return shards
+    for path in sorted([*directory.glob("*"), *directory.glob("*/*")]):
+        validate_file_name(path)
     raise ConfigurationError(
         f"directory {directory} has no file that matches {format_names(MODEL_PATTERNS)}; "
         "pass the model's file"

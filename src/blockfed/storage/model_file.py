@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from safetensors import SafetensorError, safe_open
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.dtypes import NUMPY_NAMES, get_dtype
+from blockfed.model.dtypes import NUMPY_NAMES, describe_unsupported_dtype, get_dtype
 from blockfed.model.schema import TensorHeader
 from blockfed.storage.files import WRITE_BYTES, stage_file
 
@@ -41,7 +41,7 @@ class ModelFile(Mapping[str, NDArray[Any]]):
     def __getitem__(self, name: str) -> NDArray[Any]:
         header = self.headers[name]
         if header.dtype not in NUMPY_NAMES:
-            raise ConfigurationError(f"tensor {name!r} has the unsupported dtype {header.dtype}")
+            raise ConfigurationError(describe_unsupported_dtype(name, header.dtype))
         start, stop = self._index[name]["data_offsets"]
         return np.frombuffer(self._content[start:stop], get_dtype(header.dtype)).reshape(
             header.shape

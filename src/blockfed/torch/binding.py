@@ -13,6 +13,7 @@ from blockfed.model.dtypes import TRAINABLE_DTYPES
 from blockfed.model.schema import Schema, TensorKind, format_names, validate_tie
 from blockfed.site.rounding import is_accumulated_rounding
 from blockfed.site.tensor_names import match_names, normalize_name
+from blockfed.storage.overlaps import find_overlaps
 from blockfed.torch.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.buffers import recompute_buffers
 from blockfed.torch.naming import (
@@ -137,6 +138,8 @@ class ModelBinding:
     ) -> set[str]:
         """Return the model's names that are tied to a tensor of the schema."""
         known_blocks = {name: self.schema.tensors[key].block for key, name in model_names.items()}
+        for pair in find_overlaps({name: state[name] for name in state if name in known_blocks}):
+            validate_tie({name: known_blocks[name] for name in pair})
         alias_names: set[str] = set()
         for names in find_ties(state):
             if known_blocks.keys() & names:

@@ -23,9 +23,12 @@ from blockfed.model.schema import (
     DEFAULT_BUFFER_PATTERNS,
     TensorHeader,
     build_schema,
+    validate_overlaps,
 )
+from blockfed.model.statistics import find_possible_statistics, get_buffer_key
 from blockfed.site.tensor_names import normalize_name
 from blockfed.storage.files import write_file_durably
+from blockfed.storage.overlaps import find_overlaps
 from blockfed.torch.adapters import build_adapter_metadata
 from blockfed.torch.arrays import get_dtype_name
 from blockfed.torch.buffers import build_quantizer_metadata, build_spectral_metadata
@@ -65,8 +68,8 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
     """Write the two files that `blockfed init` reads.
 
     If `config_path` exists, it is left unchanged and validated against `model`; nothing is written
-    if that fails. Otherwise a draft is written there. The model file lists the lookup tables, which
-    are constants with either configuration.
+    if that fails. Otherwise a draft is written there. The model file lists the buffers, and the
+    lookup tables, which are constants with either configuration.
     """
     model_path, config_path = Path(model_path), Path(config_path)
     tensors = get_unwrapped_tensors(model)
@@ -78,6 +81,7 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
     metadata |= build_adapter_metadata(model, tensors, aliases)
     metadata |= build_quantizer_metadata(model, stored_tensors)
     metadata |= build_spectral_metadata(model, stored_tensors)
+    metadata |= _build_kind_metadata(stored_tensors)
     if has_config := config_path.exists():
         text = config_path.read_text("utf-8-sig")
     else:
@@ -87,10 +91,37 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
         name: TensorHeader(dtype=get_dtype_name(tensor.dtype), shape=tuple(tensor.shape))
         for name, tensor in stored_tensors.items()
     }
-    build_schema(parse_config(text), headers, metadata)
+    schema = build_schema(parse_config(text), headers, metadata)
+    validate_overlaps(find_overlaps(stored_tensors), schema.tensors)
     save_tensors(model_path, stored_tensors, metadata)
     if not has_config:
         write_file_durably(config_path, text.encode())
+
+
+def _classify_tensors(tensors: Mapping[str, torch.Tensor]) -> tuple[list[str], list[str]]:
+    """Return the buffers and the constants that neither their names nor their dtypes identify."""
+    buffers, constants = [], []
+    for name, tensor in tensors.items():
+        is_parameter = isinstance(tensor, nn.Parameter)
+        is_integer = not (tensor.is_floating_point() or tensor.is_complex())
+        if is_integer or (is_parameter and tensor.requires_grad):
+            continue
+        if get_dtype_name(tensor.dtype) not in TRAINABLE_DTYPES:
+            constants.append(name)
+        elif is_parameter:
+            continue
+        elif not (tensor.float().abs() <= MAX_INITIAL_BUFFER_VALUE).all():  # a mask
+            constants.append(name)
+        elif not any(fnmatch.fnmatchcase(name, pattern) for pattern in DEFAULT_BUFFER_PATTERNS):
+            buffers.append(name)
+    return buffers, constants
+
+
+def _build_kind_metadata(tensors: Mapping[str, torch.Tensor]) -> dict[str, str]:
+    """Return what the module knows of kinds, and `blockfed init` cannot infer from the names."""
+    names = [x for x in find_possible_statistics(tensors) if isinstance(tensors[x], nn.Parameter)]
+    values = dict.fromkeys(names, "false") | dict.fromkeys(_classify_tensors(tensors)[0], "true")
+    return {get_buffer_key(name): value for name, value in values.items()}
 
 
 def _draft_config(
@@ -99,18 +130,9 @@ def _draft_config(
     aliases: Mapping[str, str],
     tables: LookupTables,
 ) -> str:
-    buffers, constants = [], []
-    for name, tensor in tensors.items():
-        if name in aliases or isinstance(tensor, nn.Parameter) or not tensor.is_floating_point():
-            continue
-        is_mask = not (tensor.float().abs() <= MAX_INITIAL_BUFFER_VALUE).all()
-        if is_mask or get_dtype_name(tensor.dtype) not in TRAINABLE_DTYPES:
-            constants.append(glob.escape(name))
-        elif not any(fnmatch.fnmatchcase(name, pattern) for pattern in DEFAULT_BUFFER_PATTERNS):
-            buffers.append(glob.escape(name))
-
     blocks = _draft_blocks(model, tensors, aliases)
     stored_tensors = {name: tensor for name, tensor in tensors.items() if name not in aliases}
+    buffers, constants = (list(map(glob.escape, x)) for x in _classify_tensors(stored_tensors))
     frozen_patterns = _draft_frozen_statistics(model, stored_tensors, blocks)
     sections = [DRAFT_HEADER, TRAINING_SECTION]
     if buffers or constants or tables or frozen_patterns:

@@ -9,7 +9,7 @@ from torch import nn
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
-from blockfed.model.schema import format_names
+from blockfed.model.schema import format_names, is_extra_state
 from blockfed.site.tensor_names import COMPILED_COMPONENT, WRAPPER_COMPONENTS
 from blockfed.torch.quantized import is_quantized_tensor
 
@@ -17,7 +17,7 @@ from blockfed.torch.quantized import is_quantized_tensor
 def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
     """Return the parameters and persistent buffers of `model` by their state dict names.
 
-    Quantized parameters and their scales are omitted.
+    Quantized tensors, their unregistered scales, and extra state are omitted.
     """
     state = model.state_dict(keep_vars=True)
     tensors = {name: value for name, value in state.items() if isinstance(value, torch.Tensor)}
@@ -27,8 +27,8 @@ def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
     tensors = {
         name: tensor
         for name, tensor in tensors.items()
-        if not is_quantized_tensor(tensor)
-        and (id(tensor) in registered_ids or not name.startswith(layer_prefixes))
+        if not is_quantized_tensor(tensor) and not is_extra_state(name)
+        if id(tensor) in registered_ids or not name.startswith(layer_prefixes)
     }
     if partitioned_names := [name for name, value in tensors.items() if hasattr(value, "ds_id")]:
         raise ConfigurationError(
@@ -43,7 +43,9 @@ def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
     ]:
         raise ConfigurationError(
             f"state dict entries {format_names(unwritable_names)} are on the meta device, "
-            "or are not registered parameters or buffers"
+            "or are not registered parameters or buffers; load the module without offloading, and "
+            "without state dict hooks that copy tensors: use FSDP2 in place of "
+            "FullyShardedDataParallel, and torchao in place of torch.ao.quantization"
         )
     if sparse_names := [name for name, value in tensors.items() if value.layout != torch.strided]:
         raise ConfigurationError(
@@ -60,7 +62,8 @@ def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
 
 def find_quantized_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
     parameters = model.named_parameters(remove_duplicate=False)
-    return {name: parameter for name, parameter in parameters if is_quantized_tensor(parameter)}
+    buffers = model.named_buffers(remove_duplicate=False)
+    return {name: value for name, value in (*parameters, *buffers) if is_quantized_tensor(value)}
 
 
 def is_sharded_tensor(value: object) -> bool:

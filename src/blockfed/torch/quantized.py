@@ -11,7 +11,7 @@ from torch import Tensor
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import ConfigurationError
-from blockfed.model.dtypes import get_dtype
+from blockfed.model.dtypes import get_dtype, is_quantized_dtype
 from blockfed.model.layout import Layout
 from blockfed.model.schema import Schema, format_names
 from blockfed.torch.arrays import convert_to_tensor
@@ -20,10 +20,12 @@ MAX_QUANTIZATION_ERROR = 0.5  # relative; that of NF4 is about 0.1, and of unrel
 
 
 def is_quantized_tensor(tensor: Tensor) -> bool:
-    """Recognize the parameter classes of bitsandbytes, and tensor wrappers such as torchao's."""
+    """Recognize float8 and packed dtypes, bitsandbytes' classes, and wrappers such as torchao's."""
+    if tensor.requires_grad:
+        return False
     is_wrapper = hasattr(tensor, "__tensor_flatten__") and not hasattr(tensor, "device_mesh")
     is_packed = hasattr(tensor, "quant_state") or hasattr(tensor, "SCB")
-    return (is_wrapper or is_packed) and not tensor.requires_grad
+    return is_wrapper or is_packed or is_quantized_dtype(str(tensor.dtype))
 
 
 def validate_quantized_tensors(
@@ -35,7 +37,13 @@ def validate_quantized_tensors(
     layers = {id(value): layer for layer in model.modules() for value in layer.parameters(False)}
 
     def is_different(name: str) -> bool:
-        values = _dequantize_tensor(tensors[name], layers.get(id(tensors[name])))
+        try:
+            values = _dequantize_tensor(tensors[name], layers.get(id(tensors[name])))
+        except NotImplementedError:
+            raise ConfigurationError(
+                f"tensor {name!r} has dtype {tensors[name].dtype}, which PyTorch cannot compare "
+                "with the federation's values; join with an unquantized module"
+            ) from None
         expected = convert_to_tensor(arrays[name]).to(values.device).float()
         return values.shape != expected.shape or bool(
             torch.dist(values.float(), expected) > MAX_QUANTIZATION_ERROR * expected.norm()
@@ -57,7 +65,7 @@ def _dequantize_tensor(tensor: Any, layer: Any) -> Any:
     if hasattr(tensor, "SCB") and not tensor.is_floating_point():
         scales = layer.state.SCB if tensor.SCB is None else tensor.SCB  # moved by the first call
         return tensor.data * scales[:, None] / 127
-    return tensor.dequantize()
+    return tensor.float() if type(tensor.data) is Tensor else tensor.dequantize()
 
 
 class UnchangedArrays(Mapping[str, NDArray[Any]]):

@@ -22,7 +22,7 @@ from blockfed.model.layout import Chunk, Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.record import compute_digest
-from blockfed.model.schema import TensorKind, build_schema
+from blockfed.model.schema import TensorKind, build_schema, validate_overlaps
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
@@ -66,7 +66,9 @@ def initialize_federation(
     if len(members) % 2 == 0:
         raise ConfigurationError(f"the replica count must be odd, such as 3; got {len(members)}")
     config, model = read_config(config_path), Checkpoint(model_path)
+    model.merge_ties()
     layout = Layout(build_schema(config, model.headers, model.metadata))
+    validate_overlaps(model.overlaps, layout.schema.tensors)
     if len(layout.chunks) > MAX_CHUNK_COUNT:
         raise ConfigurationError(
             f"the model has {len(layout.chunks)} chunks, above the limit of {MAX_CHUNK_COUNT}; "
