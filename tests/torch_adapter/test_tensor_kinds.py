@@ -33,7 +33,7 @@ VIEWS = {"tie": lambda x: x, "transpose": lambda x: x.T, "rows": lambda x: x[1:3
 
 
 def write_config(directory, *patterns):
-    blocks = (f'{{ name = "block{i}", tensors = ["{x}"] }}' for i, x in enumerate(patterns))
+    blocks = (f'{{ name = "{i}", tensors = ["{x}"] }}' for i, x in enumerate(patterns))
     (path := directory / "federation.toml").write_text(
         f'name = "test"\nblocks = [{", ".join(blocks)}]\n'
         "rounds = { min_contributors = 1, close_when_complete = true }\n"
@@ -257,6 +257,22 @@ def test_mixed_model_is_trained(cluster, site_directory, tmp_path, train_model):
     for name, tensor in model[0].state_dict().items():
         if name.startswith(("buffer", "frozen")):  # constants are loaded, and the others are kept
             assert (tensor.view(torch.uint8) == (tensor.dtype in CONSTANT_DTYPES)).all(), name
+
+
+@pytest.mark.parametrize("train_model", [train_in_rounds, train_continuously])
+def test_changed_buffer_that_a_file_made_a_parameter_is_reported(tmp_path, caplog, train_model):
+    model, path = nn.Sequential(nn.Linear(4, 2)), tmp_path / "model.pt"
+    model.register_buffer("prototypes", torch.ones(2))
+    model.register_buffer("frequencies", torch.ones(2))
+    torch.save(model.state_dict(), path)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    with LocalCluster(
+        write_config(tmp_path, "*"), path, tmp_path / "cluster", replica_count=1, worker_count=1
+    ) as cluster:
+        model.register_forward_hook(lambda module, _, output: output * module.prototypes.mul_(0.5))
+        train_model(model, optimizer, cluster.enroll_site("site"))
+
+    assert "buffers 'prototypes' like those of parameters" in caplog.text
 
 
 def test_extension_stores_a_tie_once_and_within_one_block(tmp_path):

@@ -119,13 +119,15 @@ class ModelBinding:
         copy_tensors(sources, self.shared_tensors, self.model)
         recompute_buffers(self.model)
 
-    def find_changed_constants(self, base: Arrays) -> set[str]:
-        """Return the buffers that training has changed, although the federation never does."""
+    def find_changed_buffers(self, base: Arrays, kind: TensorKind) -> set[str]:
+        """Return the module's buffers that training has changed, and have `kind` in the schema."""
+        buffer_ids = set(map(id, self.model.buffers()))
         return {
             name
             for name, tensor in self.shared_tensors.items()
-            if self.schema.tensors[name].kind is TensorKind.CONSTANT
-            and not (isinstance(tensor, nn.Parameter) or name.endswith("num_batches_tracked"))
+            if self.schema.tensors[name].kind is kind
+            and id(tensor) in buffer_ids
+            and not name.endswith("num_batches_tracked")
             and not torch.equal(tensor.cpu(), convert_to_tensor(base[name]).to(tensor.dtype))
             and not is_accumulated_rounding(base[name], convert_to_array(tensor))
         }

@@ -14,7 +14,7 @@ from torch import Tensor, nn
 
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
-from blockfed.model.schema import Schema, format_names
+from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
@@ -41,6 +41,18 @@ from blockfed.torch.revert_check import RevertCheck
 from blockfed.torch.storage import PrivateStore
 
 SAVE_ERRORS = (BlockfedError, OSError, RuntimeError, SafetensorError)
+
+CHANGED_BUFFER_WARNINGS = {  # by the buffers' kind in the schema
+    TensorKind.CONSTANT: (
+        "training changes the buffers %s, which cannot be averaged, so every load resets "
+        "them; put them in a private block, or set their values before write_initial_model"
+    ),
+    TensorKind.PARAMETER: (
+        "the federation adds the deltas of the module's buffers %s like those of parameters, so "
+        "their values can leave the sites' range; to average them, the operator must create the "
+        "federation with write_initial_model, or with these names in model.buffers"
+    ),
+}
 
 logger = logging.getLogger(__name__)
 
@@ -110,7 +122,7 @@ class SiteSession:
         self._logged_blocks: set[str] = set()
         self._log_omitted_blocks("the module lacks the appended blocks %s")
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
-        self._changed_constants: set[str] = set()
+        self._changed_buffers: set[str] = set()
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
         build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
@@ -281,14 +293,12 @@ class SiteSession:
         validate_process_group(self.binding.model, self._had_process_group)
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
-        if changed := self.binding.find_changed_constants(base.tensors) - self._changed_constants:
-            validate_frozen_statistics(changed)
-            self._changed_constants |= changed
-            logger.warning(
-                "training changes the buffers %s, which cannot be averaged, so every load resets "
-                "them; put them in a private block, or set their values before write_initial_model",
-                format_names(changed),
-            )
+        for kind, message in CHANGED_BUFFER_WARNINGS.items():
+            names = self.binding.find_changed_buffers(base.tensors, kind) - self._changed_buffers
+            if names:
+                validate_frozen_statistics(names if kind is TensorKind.CONSTANT else ())
+                self._changed_buffers |= names
+                logger.warning(message, format_names(names))
         update = build_update(
             self.binding,
             self.selector,
