@@ -1,6 +1,7 @@
 """An edit of a held block is exact after `resume_progress`, and never sends a wrong value."""
 
 import contextlib
+import copy
 
 import pytest
 import torch
@@ -113,6 +114,18 @@ def test_reload_of_a_copy_without_the_progress_raises(
     with enter_round(model := StepModel(), site_directory) as training_round:
         training_round.resume_progress()
     assert model.rare[:3].tolist() == [2, 1, 1]
+
+
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_trained_copy_continues_or_replaces_the_progress(site_directory, is_resumed):
+    with enter_round(model := StepModel(), site_directory) as training_round:
+        if is_resumed:
+            training_round.resume_progress()
+        train_step(local_model := copy.deepcopy(model), 1)
+        model.load_state_dict(local_model.state_dict())
+
+        assert training_round.submit(COUNTS)
+        assert model.rare[:3].tolist() == [1 + is_resumed, 2, 1]
 
 
 def test_step_back_to_the_version_in_16_bits_is_no_reload(site_directory):

@@ -25,10 +25,6 @@ def interrupt_and_wait():
     time.sleep(TIMEOUT)
 
 
-def raise_error():
-    raise MemoryError
-
-
 @contextlib.contextmanager
 def enter_interrupted_round(model, site_directory):
     previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
@@ -101,10 +97,20 @@ def test_exception_after_copy_progress_saves_the_copy(federation):
         train_step(model, 0)
         training_round.copy_progress()
         swap_average(model)
-        raise_error()
+        raise MemoryError
 
     assert load_file(directory / "unsubmitted.safetensors")["common"].sum() == 1
     assert count_resumed_steps(directory) == [0, 0, 1]
+
+
+def test_break_keeps_the_steps_after_copy_progress(federation):
+    with enter_round(model := StepModel(), directory := federation.enroll_site()) as training_round:
+        train_step(model, 0)
+        training_round.finish_step(COUNTS, example_count=1)
+        training_round.copy_progress()
+        train_step(model, 1)
+
+    assert count_resumed_steps(directory) == [0, 0, 2]
 
 
 def train_and_merge(model, index):

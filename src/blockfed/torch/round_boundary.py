@@ -45,6 +45,7 @@ class RoundBoundary(Boundary):
 
     def record_step_start(self, optimizer: Optimizer) -> None:
         if self._is_own_step(optimizer):
+            self._has_requested_copy = False  # `break` must not undo this step
             termination.record_step_start(optimizer)
 
     def record_step(self, optimizer: Optimizer) -> None:
