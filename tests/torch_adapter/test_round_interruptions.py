@@ -175,7 +175,7 @@ def interrupt_rank(rank, directory, site_directories, is_sharded):
             if case.startswith("swap"):
                 if rank == 1 or case == "swap with a copy":
                     swap_average(model)
-                terminate_and_wait()
+                interrupt_and_wait()
             if rank == 0:
                 signal.raise_signal(signal.SIGTERM)
             train_step(model, 1)

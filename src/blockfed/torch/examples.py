@@ -202,9 +202,5 @@ def get_length(values: Any) -> int:
         return 0
 
 
-def subtract_counts(first: Counts, second: Counts) -> Counts:
-    return {key: max(0, count - second.get(key, 0)) for key, count in first.items()}
-
-
 def _add_counts(first: Counts, second: Counts) -> Counts:
     return {key: first.get(key, 0) + second.get(key, 0) for key in first | second}

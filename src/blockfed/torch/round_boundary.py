@@ -1,6 +1,7 @@
 """The boundaries of a `join_federation` round, on one rank. See journal/held-blocks.md."""
 
 import logging
+import math
 import threading
 import time
 from collections.abc import Collection
@@ -102,7 +103,9 @@ class RoundBoundary(Boundary):
         else:
             self.record_state()
         started_at, self._step_started_at = self._step_started_at, time.monotonic()
-        termination.finish_step(self._step_started_at - started_at)
+        # Ranks that exit together wait as long as possible, because one alone blocks the others.
+        is_exit_shared = self._ranks and (self._ranks.host_copy or self._has_finish_step)
+        termination.finish_step(math.inf if is_exit_shared else self._step_started_at - started_at)
 
     def _copy_sent_values(self) -> None:
         ranks = self._ranks

@@ -102,9 +102,9 @@ def _report_step_start(optimizer: Optimizer, *_: object) -> None:
 
 def _report_step(optimizer: Optimizer, *_: object) -> None:
     if not torch.compiler.is_compiling() and id(optimizer) not in _wrapped_optimizer_ids:
-        with observer_lock:
-            for observer in _observers:
-                observer.record_step(optimizer)
+        with observer_lock, contextlib.ExitStack() as stack:
+            for observer in _observers:  # each sees the step, even if another raises SystemExit
+                stack.callback(observer.record_step, optimizer)
 
 
 # Once, because a change of the hooks would break a step that another thread is running.
