@@ -51,3 +51,17 @@ module at its start, the progress is assigned again. Only a constructed gradient
 
 The prototype shifted every parameter of a schedule-free optimizer without a check, which adds the progress twice after the program's own checkpoint.
 `EditCheck` follows the mode switches, so that edit raises too. Under FSDP2, it reads only the first rank's shard.
+
+The exit under FSDP2 is raised from a step observer. It first skipped the remaining observers, whose order differs among ranks, so
+the ranks' step counts differed, and 2 of 3 runs of its test dropped the round. Every observer now runs.
+
+## Measurement
+
+72 single-rank jobs got SIGTERM or Ctrl-C at a random time, half of them with `finish_step`. The validation halved and doubled all
+parameters after every third step, without a `finally` clause. The next job's values were compared with the finished steps. None was wrong.
+
+| Validation | SIGTERM | Ctrl-C |
+|---|---|---|
+| None | 12 exact | 12 exact |
+| After `copy_progress` | 12 exact | 12 exact |
+| Without that call | 12 exact | 9 exact, 3 dropped |

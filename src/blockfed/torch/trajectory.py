@@ -13,6 +13,8 @@ from typing import NamedTuple
 import torch
 from torch import Tensor
 
+from blockfed.site.rounding import is_accumulated_rounding
+
 MAX_JUMP_COUNT = 16
 MIN_REVERTED_SHARE = 0.15  # of the way from the loaded values to an earlier state
 MAX_DISTANCE_RATIO = 0.85  # the distance to that state after a jump, over the distance before it
@@ -86,7 +88,9 @@ class Trajectory:
     def record_load(self, after: Tensor, version: Tensor, history: list[Tensor]) -> None:
         """`after` is `version` with any progress of the site. `history` is from `stack_states`."""
         stale_stacks = (stack[1:] for stack in history if not torch.equal(stack[0], version))
-        self._states = [self._initial, *(state for stack in stale_stacks for state in stack)]
+        states = [self._initial, *(state for stack in stale_stacks for state in stack)]
+        # A state that equals the loaded one up to rounding lacks no training.
+        self._states = [x for x in states if not is_accumulated_rounding(after.numpy(), x.numpy())]
         self._is_first_version &= self._version is None or torch.equal(version, self._version)
         self._version, self._loaded, self._current = version, after, after
         self._first_changes, self._jumps, self._range = [], [], (after.clone(), after.clone())
