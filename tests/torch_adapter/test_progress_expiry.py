@@ -1,6 +1,7 @@
 """Held progress in a saved file expires as it would in a running job."""
 
 import contextlib
+import signal
 
 import pytest
 import torch
@@ -187,14 +188,15 @@ def terminate_sharded_round(rank, directory, site_directory, shard_axis):
     join_process_group(rank, directory)
     model, mesh = create_model(table=(16, 16)), distributed.init_device_mesh("cpu", (2,))
     fully_shard(model, mesh=mesh, shard_placement_fn=lambda _: Shard(shard_axis))
-    with contextlib.suppress(SystemExit), enter_round(model, site_directory) as training_round:
+    with pytest.raises(SystemExit), enter_round(model, site_directory) as training_round:
         start = get_local_values(model.table).clone()
         for _ in range(4):
             take_module_steps(model, [torch.optim.SGD(model.parameters(), STEP_SIZE)], 1)
             if rank == 0 or shard_axis == 1:
                 get_local_values(model.table).copy_(start)
             training_round.finish_step(EDIT_COUNTS, example_count=1)
-        terminate_and_wait()
+        signal.raise_signal(signal.SIGTERM)
+        training_round.finish_step(EDIT_COUNTS, example_count=0)
     distributed.destroy_process_group()
 
 
