@@ -36,7 +36,8 @@ because a running federation cannot change a kind.
 Merging would need each library's partitioning rules, and Megatron's depend on the architecture. `DCP_SHARDING_INFO` has offsets but no
 whole shape, so rank 0's file looks complete. Refusing every file with that key would be wrong too: a single process writes it as well.
 Only that process writes an index, which is the test. A rank in a path counts only if ranks 0 and 1 both exist, because of names such as `lora_rank8.pt`.
-The tests run PyTorch's three remedies on two real ranks. DeepSpeed's and Megatron's layouts are tested by name only.
+The tests run PyTorch's three remedies on two real ranks. They check DeepSpeed's and Megatron's layouts by name only.
+In one run of ZeRO stage 2 on two ranks, each of the three files was refused, and the output of `zero_to_fp32.py` was read exactly.
 
 ## Schemas gain no dtype
 
