@@ -96,5 +96,6 @@ The seal first took 0.37-0.44 s, in one step of the leader's event loop. It now 
 - Two sites with 5,000-fold counts are limited to 80% and not refused, once each is among the other's samples.
 - A large honest masked update holds its block's first round, and is then refused, because no server can lower its weight.
 - A sudden growth beside absent sites is refused for 25 rounds, and then accepted. So is a lasting fault of all active sites.
+- If all counts grow over 200-fold at once, they are limited for one round, or refused above 1,000-fold without more steps.
 - A void drops the samples of refused updates, and so does a failover below feature level 4. That affects only later rounds' limits.
 - A revoked site's samples set the limits until the open round commits.

@@ -107,6 +107,7 @@ def test_both_recoveries_succeed_without_the_defaults(model, tmp_path):
 def test_draft_configuration_reveals_no_planted_token(model, tmp_path, caplog):
     with start_federation(model, tmp_path, trained_table=None) as cluster:
         sites = enroll_sites(cluster, allowed_table=None)
+        cluster.operator.change_settings({"rounds.max_count_ratio": 10_000})  # the counts' growth
         for example_counts in ([2, 2, 2], [8192, 8191, 20000]):
             steps, _ = recover_tokens(cluster, model, sites, example_counts)
             assert not any(step.any() for step in steps.values())
