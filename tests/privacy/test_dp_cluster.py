@@ -610,6 +610,10 @@ def test_step_of_another_optimizer_is_neither_sent_nor_saved(
 ):
     model = create_model()
     trainer = create_trainer(model, directory)
+    saved_files = {}
+
+    def read_files():
+        return {x: x.read_bytes() for x in directory.glob("differential-privacy/*.safetensors")}
 
     def train_continuously():
         with join_continuously(model, directory, EXAMPLE_COUNTS) as site:
@@ -620,6 +624,7 @@ def test_step_of_another_optimizer_is_neither_sent_nor_saved(
     def train_round():
         for training_round in join_federation(model, directory):
             trainer.take_step()
+            saved_files.update(read_files())  # that step is the first boundary
             take_plain_step(model, layer_index)
             training_round.submit(EXAMPLE_COUNTS)
 
@@ -628,7 +633,7 @@ def test_step_of_another_optimizer_is_neither_sent_nor_saved(
             train()
 
     assert not sent_requests
-    assert not list(directory.glob("differential-privacy/*.safetensors"))
+    assert read_files() == saved_files
 
 
 def test_state_from_before_the_policy_is_not_used(cluster, plain_directory, sent_requests):

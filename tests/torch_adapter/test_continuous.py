@@ -286,7 +286,7 @@ def test_unseen_steps_replace_the_kept_progress_that_they_repeat(federation, cap
         federation.commit_updates(index + 1)
 
     assert federation.fetch_values("rare", 2) == [0, 0.5]
-    assert "could not observe has replaced it" in caplog.text
+    assert "without an optimizer step has replaced it" in caplog.text
 
 
 def test_join_federation_drops_kept_progress_after_a_rollback(federation):
