@@ -55,7 +55,8 @@ def create_state_store(leadership):
     state = ClusterState(
         latest=PARENT.id, deadline=0, settings=Settings(), grant_key="", feature_level=2
     )
-    return StateStore(leadership, mock.Mock(), state, OpenRound(LAYOUT, PARENT))
+    history = mock.Mock(read_record=mock.AsyncMock(return_value=PARENT))
+    return StateStore(leadership, history, state, OpenRound(LAYOUT, PARENT))
 
 
 def create_uploads(site_count, block_count=1, metric_count=0):

@@ -60,7 +60,9 @@ def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(
         state = state_store.state
         state_store.state = state.replace(feature_level=level)
         snapshot = await connect_operator(simulation).call(GET_SNAPSHOT, Empty())
-        restored = _build_values(snapshot, SimpleNamespace(sites={}, state=state_store.state))
+        restored = _build_values(
+            snapshot, SimpleNamespace(sites={}, state=state_store.state, changed_values={})
+        )
         stopped_workers = cluster.workers[:stopped_count]
         for worker in stopped_workers:
             worker.crash()

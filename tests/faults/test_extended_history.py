@@ -43,7 +43,7 @@ def test_summary_counts_each_acknowledged_report_once(counted_indexes, expected_
         fields = {"value": index / 4, "example_count": 1 << index, "is_acknowledged": index < 2}
         server.record_event(Report(actor=f"site-{index}", number=0, metric="auc", **fields))
     for index in counted_indexes:
-        summary = summary.add_value(index / 4, 1 << index)
+        summary = summary.add_values([(index / 4, 1 << index)])
     metrics = {"auc": summary} if counted_indexes else {}
     server.record_event(Summary(actor=OPERATOR, number=0, metrics=metrics))
 
@@ -68,7 +68,7 @@ def test_summary_limits_a_count_only_as_documented(counts, applied_counts, is_va
         fields = {"value": index / 4, "example_count": count, "is_acknowledged": True}
         server.record_event(Report(actor=f"site-{index}", number=0, metric="auc", **fields))
     for index, count in enumerate(applied_counts):
-        summary = summary.add_value(index / 4, count)
+        summary = summary.add_values([(index / 4, count)])
     server.record_event(Summary(actor=OPERATOR, number=0, metrics={"auc": summary}))
 
     assert list_promises(server) == (set() if is_valid else {"evaluation"})
