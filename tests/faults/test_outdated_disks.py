@@ -336,12 +336,7 @@ def test_replica_that_starts_again_at_version_0_suspends_the_service(tmp_path):
         wait_until(lambda: read_worker_attestation(path).claims.version.number == 4, 60)
 
 
-UNDETECTED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="docs/known-issues.md"
-)
-
-
-@pytest.mark.parametrize("is_initial", [False, pytest.param(True, marks=UNDETECTED)])
+@pytest.mark.parametrize("is_initial", [False, True])
 def test_higher_witness_suspends_the_service_after_an_accepted_loss(tmp_path, is_initial):
     with create_cluster(tmp_path, replica_count=1) as cluster:
         (replica,), (worker,) = cluster.replicas, cluster.workers
@@ -495,3 +490,35 @@ def test_suspension_for_a_fork_names_the_highest_version_of_the_witness(tmp_path
             cluster.operator.accept_loss(highest_number - 1, 120)
         assert not (current.data_directory / "etcd/discarded").exists()
         assert cluster.operator.accept_loss(highest_number, 120) > highest_number
+
+
+def test_restored_replica_suspends_a_majority_from_before_the_restore(tmp_path):
+    """No worker or site is a witness, and the old disks are above the restored version."""
+    with create_cluster(tmp_path) as cluster:
+        current, *others = cluster.replicas
+        run_command(cluster, "backup", tmp_path / "backup")
+        assert [cluster.close_round() for _ in range(4)][-1] == 4
+        for node in cluster.workers:
+            erase_worker(node)
+        for node in cluster.replicas:
+            node.kill()
+            node.data_directory.rename(node.directory / "disk-copy")
+        run_blockfed(
+            "restore", tmp_path / "backup", current.directory, "--highest-version=1"
+        ).check_returncode()
+        for node in cluster.replicas:
+            node.start()
+        run_command(cluster, "config", "show", "--timeout=150")
+        old_identity = read_identity(current.directory / "disk-copy")
+        wait_until(
+            lambda: read_identity(current.data_directory).is_restored_after(old_identity), 60
+        )
+        current.kill()
+        for node in others:
+            restore_disk(node)
+
+        for node in cluster.replicas:
+            node.start()
+
+        wait_until(lambda: f"replica/{current.name} proves" in read_health(cluster), 90)
+        assert not (current.data_directory / "etcd/discarded").exists()

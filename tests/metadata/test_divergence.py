@@ -237,7 +237,6 @@ def test_divergent_member_rejoins_only_after_an_accepted_loss(tmp_path, monkeypa
     run_scenario(tmp_path, "abc", scenario)
 
 
-@known_issue
 def test_restored_member_keeps_its_data_beside_disks_from_before_the_restore(tmp_path, monkeypatch):
     monkeypatch.setattr(startup, "GRACE_PERIOD_SECONDS", 0)
 
@@ -248,6 +247,11 @@ def test_restored_member_keeps_its_data_beside_disks_from_before_the_restore(tmp
             cluster.wipe_disk(name)
         cluster.start("abc")  # founds another cluster, as after a restore
         await cluster.wait_for_state("abc")
+        group = cluster.supervisors["c"]._peers
+        group.evidence.record_accepted_loss(1)  # as when the replica reads the restored state
+        await wait_until_async(
+            lambda: group.identity_file.identity.generation >= group.evidence.min_generation
+        )
         await cluster.kill()
         for name in "ab":
             cluster.restore_disk(name)
@@ -259,7 +263,12 @@ def test_restored_member_keeps_its_data_beside_disks_from_before_the_restore(tmp
         evidence = cluster.supervisors["a"].disk_evidence
         discarded_directory = tmp_path / "c" / "discarded"
         await wait_until_async(lambda: evidence.find_forks() or discarded_directory.exists())
+        await cluster.wait_for_state("c", "rejoining: waiting for a quorum")
+        assert evidence.find_forks() == {"c": 2}
         assert not discarded_directory.exists()
+        for name in "ab":
+            cluster.supervisors[name].disk_evidence.record_accepted_loss(2)
+        await wait_for_rejoin(cluster, "c")
 
     run_scenario(tmp_path, "abc", scenario)
 

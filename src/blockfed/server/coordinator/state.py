@@ -90,6 +90,8 @@ class ClusterState(_StateHeader):
     # By upload encoding that the operator has removed: the latest version at that time.
     removed_encodings: Annotated[dict[Encoding, int], OMIT_IF_EMPTY] = {}
     lost_versions: tuple[tuple[int, int], ...] = ()  # first and last numbers that may be lost
+    # From feature level 4: `accept-loss` alone set `lost_versions`, without an earlier restore.
+    has_only_accepted_losses: Annotated[bool, OMIT_IF_EMPTY] = False
     voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
     revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys
     # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
@@ -170,6 +172,16 @@ class ClusterState(_StateHeader):
         )
         return self.add_revocations(revocations, now)
 
+    @property
+    def may_be_restored(self) -> bool:
+        return bool(self.lost_versions) and not self.has_only_accepted_losses
+
+    def mark_accepted_loss(self, highest_number: int) -> Self:
+        """Return `mark_lost_versions(highest_number)` for `accept-loss`, which is no restore."""
+        return self.mark_lost_versions(highest_number).replace(
+            has_only_accepted_losses=self.feature_level >= 4 and not self.may_be_restored
+        )
+
     def mark_lost_versions(self, highest_number: int) -> Self:
         """Return the paused state that skips the numbers up to `highest_number`.
 
@@ -179,6 +191,7 @@ class ClusterState(_StateHeader):
         return self.replace(
             is_paused=True,  # until the operator has repeated the lost changes
             lost_versions=((1, last_number),),
+            has_only_accepted_losses=False,
             versions_before_loss=tuple(sorted(self.recent_versions)),
         )
 

@@ -148,7 +148,7 @@ class LossGuard:
         for transaction in split_puts({SITE_PREFIX + site.name: site.encode() for site in sites}):
             await self._leadership.write_transaction(transaction)  # this term serves no request
         await self._state_store.change_state(
-            lambda state: state.mark_lost_versions(highest_number), action
+            lambda state: state.mark_accepted_loss(highest_number), action
         )
 
     async def _skip_lost_numbers(self, network: Network, replicas: Sequence[Address]) -> None:

@@ -160,7 +160,7 @@ def _is_binding(claims: AttestationClaims, state_store: StateStore) -> bool:
         claims.cluster_id == _compute_cluster_id(state)
         or claims.restore_order > get_restore_order(state.first_valid_number, state_store.epoch)
         # Each start from the directories of `blockfed init` has a new ID, without a restore.
-        or (not state.lost_versions and claims.version.number > 0)
+        or (not state.may_be_restored and claims.version.number > 0)
     )
 
 

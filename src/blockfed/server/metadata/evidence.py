@@ -4,10 +4,12 @@ from collections.abc import Callable, Iterable, Mapping
 
 from blockfed.concurrency import Signal
 from blockfed.protocol.witnesses import MAX_ATTESTED_DISK_COUNT
-from blockfed.server.metadata.identity import ABANDONED_GENERATION, DiskIdentity
+from blockfed.server.metadata.identity import (
+    ABANDONED_GENERATION,
+    GENERATIONS_PER_LOST_NUMBER,
+    DiskIdentity,
+)
 from blockfed.server.metadata.start_markers import select_disks
-
-GENERATIONS_PER_LOST_NUMBER = 1 << 28  # four years of a running disk
 
 
 class DiskEvidence:
@@ -56,7 +58,8 @@ class DiskEvidence:
         version on that member's disk.
         """
         is_abandoned = own.seen_generations.get(peer.disk_id, 0) >= ABANDONED_GENERATION
-        if is_abandoned or peer.founder_disk_ids != own.founder_disk_ids:
+        has_other_founders = peer.founder_disk_ids != own.founder_disk_ids
+        if is_abandoned or (has_other_founders and not peer.is_restored_after(own)):
             return  # by `accept-loss` on an outdated disk, or by a restore
         generation = peer.generation
         if own.generation < peer.seen_generations.get(own.disk_id, 0) < ABANDONED_GENERATION:

@@ -15,6 +15,7 @@ from blockfed.server.metadata.start_markers import create_marker, has_conflict, 
 from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
 
 ABANDONED_GENERATION = 1 << 52  # above any that a disk reaches
+GENERATIONS_PER_LOST_NUMBER = 1 << 28  # four years of a running disk
 
 logger = logging.getLogger(__name__)
 
@@ -46,8 +47,19 @@ class DiskIdentity(Record):
         generation = max(self.generation, self.seen_generations.get(self.disk_id, 0))
         return self.seen_generations | {self.disk_id: generation}
 
+    def is_restored_after(self, peer: "DiskIdentity") -> bool:
+        """Return whether this disk has other founders than `peer`, and has read a later loss."""
+        return (
+            bool(self.founder_disk_ids and peer.founder_disk_ids)
+            and self.founder_disk_ids != peer.founder_disk_ids
+            and self.generation // GENERATIONS_PER_LOST_NUMBER
+            > peer.generation // GENERATIONS_PER_LOST_NUMBER
+        )
+
     def is_divergent_from(self, peer: "DiskIdentity") -> bool:
-        """Return whether the two have run with different copies of some disk."""
+        """Return whether a restore separates the two, or they ran with other copies of a disk."""
+        if self.is_restored_after(peer) or peer.is_restored_after(self):
+            return True
         return has_conflict(self.known_generations, peer.known_generations)
 
     def merge_peer(self, peer: "DiskIdentity") -> Self:
