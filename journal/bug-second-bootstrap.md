@@ -16,7 +16,7 @@ be no witness until that one had passed the old number. It is not needed either:
 **A wrong test set-up.** My first test repeated the set-up under a running worker, which refused the new cluster's grants in one of two runs. By the code, it ignores
 a leader until that one's stamps pass the old leader's. The manual now says to restart the workers.
 
-**Open,** found by an independent test of this fix, by a model. After `accept-loss`, a witness of a still higher version has no effect. The state does not tell an accepted loss
-from a restore, after which other IDs must not count. That needs a new stored field, which was not tried. `test_higher_witness_suspends_the_service_after_an_accepted_loss[True]` is expected to fail.
+**A second case,** found by an independent test of this fix, by a model. After `accept-loss`, a witness of a still higher version has no effect. The state does not tell an accepted loss
+from a restore, after which other IDs must not count. [A new stored field](majority-on-old-disks.md) fixed it later.
 
 **Test.** `test_replica_that_starts_again_at_version_0_suspends_the_service`.
