@@ -116,6 +116,21 @@ def test_edit_after_the_last_step_is_never_kept(federation, caplog, edit_model, 
         assert not next_model.rare.any()
 
 
+@pytest.mark.parametrize("call_name", ["finish_step", "copy_progress"])
+def test_permanent_merge_before_a_boundary_is_kept(federation, call_name):
+    model, directory = StepModel(), federation.enroll_site()
+    model.rare.requires_grad_(False)
+    with join_interrupted_job(model, directory) as site:
+        train_steps(site, model, [0, 1])
+        merge_and_reset_adapter(model)
+        getattr(site, call_name)()
+        interrupt_job("SIGTERM")
+
+    assert commit_values(federation, directory) == ([0, 0, 0], FINISHED_VALUES)
+    with join_continuously(next_model := StepModel(), directory, COUNTS, timeout=TIMEOUT):
+        assert next_model.rare[:3].tolist() == FINISHED_VALUES
+
+
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
 def test_handler_that_raises_waits_for_finish_step(federation, long_step_wait, number):
     signal.signal(number, lambda *_: sys.exit(1))
