@@ -14,6 +14,7 @@ import pytest
 import torch
 from opacus import GradSampleModule
 from safetensors.numpy import save_file
+from safetensors.torch import load
 from torch.testing import assert_close
 
 from blockfed import Client
@@ -28,6 +29,7 @@ from blockfed.site.egress_log import read_log
 from blockfed.site.policy import PolicyError
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, preview_update, write_initial_model
+from blockfed.torch.private_saver import PrivateSaver
 from blockfed.transport.leader import LeaderClient
 from tests.privacy.dp_support import (
     EXAMPLE_COUNTS,
@@ -606,8 +608,9 @@ def take_plain_step(model, layer_index):
 @pytest.mark.parametrize("layer_index", [0, 2], ids=["shared", "private"])
 @pytest.mark.parametrize("is_continuous", [False, True])
 def test_step_of_another_optimizer_is_neither_sent_nor_saved(
-    directory, sent_requests, layer_index, is_continuous
+    directory, sent_requests, monkeypatch, layer_index, is_continuous
 ):
+    monkeypatch.setattr(PrivateSaver, "_is_save_due", lambda _: True)
     model = create_model()
     trainer = create_trainer(model, directory)
     saved_files = {}
@@ -624,7 +627,9 @@ def test_step_of_another_optimizer_is_neither_sent_nor_saved(
     def train_round():
         for training_round in join_federation(model, directory):
             trainer.take_step()
-            saved_files.update(read_files())  # that step is the first boundary
+            saved_files.update(read_files())  # that step is a boundary
+            (content,) = saved_files.values()
+            assert_close(load(content), model[2].state_dict(prefix="2."), rtol=0, atol=0)
             take_plain_step(model, layer_index)
             training_round.submit(EXAMPLE_COUNTS)
 
@@ -634,6 +639,17 @@ def test_step_of_another_optimizer_is_neither_sent_nor_saved(
 
     assert not sent_requests
     assert read_files() == saved_files
+
+
+def test_periodic_save_stores_no_plain_step_of_replaced_parameters(directory, caplog):
+    _trainer = create_trainer(model := create_model(), directory)
+    for _ in join_federation(model, directory):
+        model.load_state_dict(model.state_dict(), assign=True)
+        take_plain_step(model, 2)
+        break
+
+    assert "'2.weight' changed without the noise" in caplog.text
+    assert not list(directory.glob("differential-privacy/*.safetensors"))
 
 
 def test_state_from_before_the_policy_is_not_used(cluster, plain_directory, sent_requests):

@@ -14,6 +14,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, Settings
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation, register_load_hook
+from blockfed.torch.arrays import get_local_values
 from blockfed.torch.tensor_file import TensorFile
 from tests.support import wait_until
 from tests.torch_adapter.models import MultimodalModel, train_model
@@ -518,6 +519,33 @@ def test_edit_does_not_lift_the_limit_on_several_ranks(federation, set_limits, t
     values = federation.fetch_values("common", 4096)
     assert values[:2] == [0.25, 0.25]
     assert not any(values[2:])
+
+
+def edit_second_shard(rank, directory, site_directory):
+    """In the first job, the step beyond the limit changes only the first rank's shard."""
+    join_process_group(rank, directory)
+    mesh = distributed.init_device_mesh("cpu", (2,))
+    for take_step in (train_unskippable_step, train_step):
+        model = distributed.fsdp.fully_shard(StepModel(), mesh=mesh)
+        with contextlib.closing(join_federation(model, site_directory, timeout=TIMEOUT)) as loop:
+            training_round = next(loop)
+            for index in range(3):
+                take_step(model, index)
+                training_round.finish_step(COUNTS, example_count=BATCH_SIZE)
+            get_local_values(model.common)[-1] = rank / 4
+            error = pytest.raises(ConfigurationError, match="'common' changed beyond max_local")
+            with contextlib.nullcontext() if take_step is train_step else error:
+                training_round.submit(COUNTS)
+    distributed.destroy_process_group()
+
+
+def test_edit_of_the_second_shard_is_kept_or_refused(federation, set_limits, tmp_path):
+    set_limits(common=1, rare=1)
+
+    torch.multiprocessing.spawn(edit_second_shard, (tmp_path, federation.enroll_site()), nprocs=2)
+
+    federation.commit_updates()
+    assert federation.fetch_values("common", 4096) == [1, 1, *[0] * 4093, 0.25]
 
 
 def test_block_with_a_count_by_name_is_limited_by_a_modalitys_examples(federation, set_limits):

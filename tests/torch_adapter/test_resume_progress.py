@@ -6,10 +6,14 @@ import copy
 import pytest
 import torch
 from schedulefree import SGDScheduleFree
+from torch import distributed
+from torch.distributed.fsdp import fully_shard
 
 from blockfed import Client
 from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.torch.arrays import get_local_values
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
+from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_held_progress import train_after_untracked_reload
 from tests.torch_adapter.test_program_edits import enter_round, expect_error_unless
 from tests.torch_adapter.test_termination import terminate_and_wait
@@ -117,6 +121,23 @@ def test_reload_of_a_copy_without_the_progress_raises(
 
 
 @pytest.mark.parametrize("is_resumed", [True, False])
+def test_sigterm_after_a_partial_reload_keeps_the_progress(site_directory, is_resumed):
+    model = StepModel()
+    with contextlib.suppress(SystemExit), enter_round(model, site_directory) as training_round:
+        if is_resumed:
+            training_round.resume_progress()
+        start = model.rare.detach().clone()
+        train_step(model, 1)
+        model.rare.data.copy_(start)
+        training_round.finish_step(COUNTS, example_count=1)
+        terminate_and_wait()
+    with enter_round(model := StepModel(), site_directory) as training_round:
+        training_round.resume_progress()
+
+    assert (model.rare[:3].tolist(), model.common[1]) == ([2, 1, 1], is_resumed)
+
+
+@pytest.mark.parametrize("is_resumed", [True, False])
 def test_trained_copy_continues_or_replaces_the_progress(site_directory, is_resumed):
     with enter_round(model := StepModel(), site_directory) as training_round:
         if is_resumed:
@@ -154,6 +175,31 @@ def test_mode_switch_is_no_edit_and_hides_none(site_directory, has_checkpoint):
             training_round.resume_progress()
 
             assert model.rare[:6].tolist() == pytest.approx([2, 1, 1, 1, 1, 1])
+
+
+def switch_modes_of_shards(rank, directory, site_directory):
+    """The first job edits only the second rank's shard."""
+    join_process_group(rank, directory)
+    mesh = distributed.init_device_mesh("cpu", (2,))
+    for has_edit in (True, False):
+        optimizer = SGDScheduleFree([(model := fully_shard(StepModel(), mesh=mesh)).rare])
+        optimizer.train()
+        for _ in range(4):
+            model.rare.grad = torch.ones_like(model.rare)
+            optimizer.step()
+        with enter_round(model, site_directory) as training_round:
+            optimizer.eval()
+            get_local_values(model.rare)[0] += has_edit and rank
+            with expect_error_unless(not has_edit):
+                training_round.resume_progress()
+                optimizer.train()
+
+                assert model.rare.full_tensor()[:2].tolist() == pytest.approx([2, 1])
+    distributed.destroy_process_group()
+
+
+def test_mode_switch_hides_no_edit_of_the_second_shard(site_directory, tmp_path):
+    torch.multiprocessing.spawn(switch_modes_of_shards, (tmp_path, site_directory), nprocs=2)
 
 
 def test_resume_progress_raises_after_its_round(federation):

@@ -14,10 +14,16 @@ from blockfed.torch.arrays import get_local_values
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_held_progress import train_masters
+from tests.torch_adapter.test_private_saves import read_private_values
 from tests.torch_adapter.test_program_edits import enter_round
 from tests.torch_adapter.test_termination import terminate_and_wait
 
 INDEXES = [0, 4095]  # one in each rank's shard
+
+
+@pytest.fixture(autouse=True)
+def long_save_interval(monkeypatch):
+    monkeypatch.setattr("blockfed.torch.private_saver.MIN_INTERVAL_SECONDS", 10 * TIMEOUT)
 
 
 def interrupt_and_wait():
@@ -110,7 +116,45 @@ def test_break_keeps_the_steps_after_copy_progress(federation):
         training_round.copy_progress()
         train_step(model, 1)
 
-    assert count_resumed_steps(directory) == [0, 0, 2]
+    assert [value.sum() for value in model.parameters()] == [2, 2, 2]
+    assert load_file(directory / "unsubmitted.safetensors")["common"].sum() == 2
+    assert read_private_values(directory, "private.conflict-*").sum() == 2  # after the boundary
+    assert count_resumed_steps(directory) == [0, 0, 1]
+
+
+@pytest.mark.parametrize("has_finish_step", [True, False])
+@pytest.mark.parametrize("edit_model", [swap_average, merge_adapter])
+def test_exception_saves_no_temporary_edit_of_a_private_block(
+    federation, edit_model, has_finish_step
+):
+    model, directory = StepModel(), federation.enroll_site()
+    with enter_interrupted_round(model, directory) as training_round:
+        for index in range(2):
+            train_step(model, index)
+            if has_finish_step:
+                training_round.finish_step(COUNTS, example_count=1)
+        edit_model(model)
+        raise MemoryError
+
+    conflicts = [load_file(x)["local"][:2].tolist() for x in directory.glob("private.conflict-*")]
+    has_private_edit = edit_model is swap_average  # the first boundary saved step 0
+    assert conflicts == [[0.5, 0.5]] * has_private_edit
+    assert read_private_values(directory)[:2].tolist() == [1, not has_private_edit]
+
+
+@pytest.mark.parametrize("has_copy", [True, False])
+def test_restored_epoch_is_resumed_only_after_a_boundary(federation, has_copy):
+    model, directory = StepModel(), federation.enroll_site()
+    with enter_interrupted_round(model, directory) as training_round:
+        for index in range(3):
+            state = {name: value.clone() for name, value in model.state_dict().items()}
+            train_step(model, index)
+        model.load_state_dict(state)
+        if has_copy:
+            training_round.copy_progress()
+        terminate_and_wait()
+
+    assert count_resumed_steps(directory) == ([2, 2, 2] if has_copy else [0, 0, 1])
 
 
 def train_and_merge(model, index):

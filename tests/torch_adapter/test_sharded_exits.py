@@ -65,7 +65,7 @@ def test_private_block_is_saved_only_from_one_boundary_of_all_ranks(federation, 
         ("continuous", "private_edit"): ([1, 1], [2, 102]),
         ("continuous", "step_on_one_rank"): ([1, 1], [2, 3]),
         ("rounds", "step_on_one_rank"): ([1, 1], [2, 3]),
-        ("rounds", "private_edit"): ([2, 102], None),  # as after `break`
+        ("rounds", "private_edit"): ([1, 1], [2, 102]),
     }
     directories = {case: federation.enroll_site() for case in expected_counts}
 

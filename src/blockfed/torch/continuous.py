@@ -324,8 +324,9 @@ class ContinuousSite:
                 if was_running:
                     self._end_at_boundary(error, load_modes)
                 elif self._holds_whole_version and self._ranks.is_owner:  # on entry
-                    is_restored = self._boundary.restore_values(is_private_only=True)
-                    self._merger._session.save_after_interruption(is_restored)
+                    if not self._boundary.restore_values(is_private_only=True):
+                        self._merger._session.save_unverified_private_blocks()
+                    self._merger._session.save_after_interruption()
             except SAVE_ERRORS as exit_error:  # must not replace `error`
                 logger.error("the training since the last update may be lost: %s", exit_error)
 
@@ -351,7 +352,7 @@ class ContinuousSite:
         if not (drop_reason or match.is_whole):
             drop_reason = MISMATCH_MESSAGE
         if self._ranks.is_owner and not match.is_private:
-            self._merger._session.save_after_interruption(is_at_boundary=False)
+            self._merger._session.save_unverified_private_blocks()
         if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited
             self._ranks.wait_on_owner(lambda: self._submit_and_close(drop_reason))
         elif self._ranks.is_owner:

@@ -26,6 +26,7 @@ from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import TrainedArrays
 from blockfed.torch.boundary import find_private_paths
 from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.edit_check import EditLog
 from blockfed.torch.evaluation_state import advance_in_training_mode, use_training_mode
 from blockfed.torch.examples import StepExamples, convert_step_examples
 from blockfed.torch.exit_barrier import BoundaryMatch
@@ -185,6 +186,7 @@ class TrainingRound:
         self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
         self._limiter.max_epochs = self._info.status.max_local_epochs
         self._iterates = IterateCopies(session.binding.model)
+        self._limit_edits = EditLog(session.binding.model)
         session.prepare_load(base)
         self._resumption: Resumption = progress.resume_progress(base, self._info.status)
         self._limiter.start_round()
@@ -244,10 +246,14 @@ class TrainingRound:
         for every modality, or a mapping by modality or block. After a SIGTERM that the program does
         not handle, it raises `SystemExit`.
         """
-        if due_blocks := self._count_step(example_counts, example_count):
+        due_blocks = self._count_step(example_counts, example_count)
+        self._limit_edits.record_step()
+        if due_blocks:
             with self._modes.enter_load_modes():
                 self._held.restore_blocks(due_blocks)  # a scaler may have skipped every step
-                self._iterates.save_iterates(self._limit_blocks(due_blocks))
+                paths = self._limiter.limit_blocks(due_blocks)
+                self._limit_edits.watch_parameters(paths)
+                self._iterates.save_iterates(paths)
         self._boundary.finish_step()
 
     @use_training_mode
@@ -337,14 +343,9 @@ class TrainingRound:
         base = self._get_base()
         step_counts = convert_step_examples(example_count, example_counts)
         self._limiter.count_step(example_counts, step_counts)
-        self._limiter.record_checksums()
         self._steps.stepped_paths.clear()
         self._example_counts = dict(example_counts)
         return self._limiter.find_due_blocks(self._resumption.kept_blocks.count_held_rounds(base))
-
-    def _limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
-        self._limiter.record_limit_checksums(due_blocks)
-        return self._limiter.limit_blocks(due_blocks)
 
     def _get_masked_blocks(self) -> frozenset[str]:
         """A rank that skipped steps alone would diverge from the others."""
@@ -352,7 +353,7 @@ class TrainingRound:
         return self.limited_blocks if is_training else frozenset()
 
     def _restore_limited_blocks(self) -> set[str]:
-        self._limiter.release_edited_blocks(self._steps.stepped_paths)
+        self._limiter.release_edited_blocks(self._limit_edits, self._steps.stepped_paths)
         return self._limiter.restore_blocks()
 
     def _write_update(self, update: Update, omitted: SavedProgress | None) -> Submission:
@@ -405,7 +406,9 @@ class TrainingRound:
         if sys.is_finalizing():
             return
         match = self._exit_match or self._boundary.restore_at_exit()
-        self._session.save_after_interruption(match.is_private)
+        if not match.is_private:
+            self._session.save_unverified_private_blocks()
+        self._session.save_after_interruption()
         if self._base is None:
             return
         try:

@@ -23,7 +23,7 @@ from blockfed.torch.arrays import convert_to_array, convert_to_tensor, get_local
 from blockfed.torch.binding import Arrays
 from blockfed.torch.boundary import Boundary
 from blockfed.torch.distance_estimate import DistanceCorrection
-from blockfed.torch.edit_check import EditCheck
+from blockfed.torch.edit_check import EditLog
 from blockfed.torch.examples import ExampleCounter
 from blockfed.torch.gradients import is_capturing_graph
 from blockfed.torch.held_blocks import log_drop
@@ -64,17 +64,20 @@ class HeldValues:
         self._paths = {name: name for name in self._tensors}  # in the module
         self._bind_tensors()
         # A schedule-free optimizer's mode switch moves these, so they are not compared by value.
-        self._switched_checks = {
-            name: EditCheck([parameter])
+        self._switched_paths = {
+            name: self._paths[name]
             for name, tensor in self._tensors.items()
-            if find_iterate(parameter := get_trained_tensor(tensor)) is not None
+            if find_iterate(get_trained_tensor(tensor)) is not None
         }
+
+    def list_switched_paths(self) -> set[str]:
+        return set(self._switched_paths.values())
 
     def list_blocks(self) -> set[str]:
         return set(self._resumption.blocks)
 
-    def verify_blocks(self, blocks: set[str], precedes_training: bool) -> None:
-        """Raise if their first write would erase an edit.
+    def verify_blocks(self, blocks: set[str], log: EditLog, precedes_training: bool) -> None:
+        """Raise if their first write would erase an edit. `log` watches `list_switched_paths`.
 
         After the round's training, a change is training that no hook observed. It started from
         the version, as the held progress did, so it replaces that progress.
@@ -83,6 +86,8 @@ class HeldValues:
             self._discard_blocks(self.list_blocks())
         self._bind_tensors()
         names = [name for name in self._tensors if self._blocks[name] in blocks]
+        unedited_paths = self.list_switched_paths() - log.find_edits().after_last_step
+        names = [name for name in names if self._switched_paths.get(name) not in unedited_paths]
         names = [name for name in names if self._has_edit(name, precedes_training)]
         edited_blocks = {self._blocks[name] for name in names}
         if names and precedes_training:
@@ -117,10 +122,7 @@ class HeldValues:
     def _has_edit(self, name: str, precedes_training: bool) -> bool:
         """A frozen parameter, such as a momentum encoder's, may change before the first step."""
         live = self._tensors[name]
-        is_ignored = not live.requires_grad and (precedes_training or name not in self._values)
-        if is_ignored or (
-            name in self._switched_checks and not self._switched_checks[name].has_edit()
-        ):
+        if not live.requires_grad and (precedes_training or name not in self._values):
             return False
         arrays = convert_to_array(self._base[name]), convert_to_array(live)
         if classify_change(*arrays).kind is ChangeKind.NONE:
@@ -129,7 +131,7 @@ class HeldValues:
 
     def _compute_result(self, name: str) -> Tensor:
         """Keep the move of a mode switch since the load."""
-        if name in self._switched_checks:
+        if name in self._switched_paths:
             return add_change(self._values[name], self._tensors[name], self._base[name], 1).cpu()
         return self._values[name]
 
@@ -157,6 +159,8 @@ class HeldRestore:
         self.is_ignoring_steps = False  # other replicas would not get the values
         self._model, self._tracker, self._boundary, self._ranks = model, tracker, boundary, ranks
         self._pending_blocks = self._run_on_owner(HeldValues.list_blocks)
+        self.edit_log = EditLog(model)
+        self.edit_log.watch_parameters(self._run_on_owner(HeldValues.list_switched_paths))
         self._start = Boundary(model)  # the module just before the first write
         self._reloads, self._correction = ReloadCheck(model), DistanceCorrection()
         self._reloaded_paths: set[str] = set()  # found at a step, where ranks cannot agree
@@ -233,7 +237,7 @@ class HeldRestore:
         if self._ranks:
             self._ranks.gather_state()
         new_blocks = blocks & self._pending_blocks
-        self._run_on_owner(lambda x: x.verify_blocks(new_blocks, precedes_training))
+        self._run_on_owner(lambda x: x.verify_blocks(new_blocks, self.edit_log, precedes_training))
         if paths := self._run_on_owner(lambda x: set(x.select_base_values(blocks))):
             tensors = {path: x for path, x in self._model.named_parameters() if path in paths}
             starts = self.values.select_base_values(blocks) if self.values else {}

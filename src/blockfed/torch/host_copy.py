@@ -10,6 +10,7 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.utils.weak import WeakTensorKeyDictionary
 
+from blockfed.torch.edit_check import EditLog
 from blockfed.torch.exit_barrier import NO_MATCH, BoundaryMatch, ExitBarrier, ExitReport
 from blockfed.torch.group_pool import GROUP_TIMEOUT, acquire_group
 from blockfed.torch.last_binding import match_renamed_tensors
@@ -33,6 +34,7 @@ class HostCopy:
         self._tensors: dict[str, Tensor] = {}
         self._versions: dict[str, int] = {}  # of `_tensors`, when they last equaled the model's
         self.boundary_count = 0  # the caller counts them
+        self.edit_logs: list[EditLog] = []  # in the same order on every rank
         discover_optimizers()
         self.gather_tensors()
         self.exit_barrier = ExitBarrier()
@@ -46,6 +48,10 @@ class HostCopy:
                 copies[id(tensor)] = self._store_value(name, value, tensor)
         if self._is_owner:
             _copy_structure(self._model, self.module, copies)
+        for log in self.edit_logs:
+            edits = [log.find_local_edits()] * self.group.size()
+            distributed.all_gather_object(edits, edits[0], self.group)
+            log.gathered_edits = edits
 
     def gather_named_tensors(self, schema_names: Collection[str]) -> None:
         """Update the tensors with `schema_names` in `module`: all, or none if a rank fails."""

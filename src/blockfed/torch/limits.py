@@ -18,9 +18,8 @@ from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.counts import add_modality_counts, list_explicit_blocks
 from blockfed.torch.arrays import get_local_values
 from blockfed.torch.dp_guard import allow_changes
-from blockfed.torch.edit_check import EditCheck
+from blockfed.torch.edit_check import EditLog
 from blockfed.torch.examples import Counts, ExampleCounter
-from blockfed.torch.host_copy import get_trained_tensor
 from blockfed.torch.optimizers import find_iterate
 from blockfed.torch.session import SiteSession
 from blockfed.torch.snapshot import Snapshot, select_tensors
@@ -47,8 +46,6 @@ class TrainingLimiter:
         self._file: TensorFile | None = None
         self._snapshot: Snapshot | None = None  # has the copies that are not in the file
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
-        self._step_checks: dict[str, EditCheck] = {}  # of those blocks, after the last step
-        self._limit_checks: dict[str, EditCheck] = {}  # by block, at its limit
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
         self._has_warned_without_examples = False
 
@@ -111,25 +108,18 @@ class TrainingLimiter:
         self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
         return self._list_paths(due_blocks)
 
-    def record_limit_checksums(self, blocks: Collection[str]) -> None:
-        """Call it after `limit_blocks`, for `release_edited_blocks`."""
-        self._limit_checks |= {block: self._start_check(block) for block in blocks}
-
-    def record_checksums(self) -> None:
-        """Call it after each step, for `release_edited_blocks`."""
-        self._step_checks = {block: self._start_check(block) for block in self._exceeded_blocks}
-
-    def release_edited_blocks(self, stepped_paths: Collection[str]) -> None:
+    def release_edited_blocks(self, log: EditLog, stepped_paths: Collection[str]) -> None:
         """Keep what the program did after its last step, such as adding noise or an adapter.
 
-        `stepped_paths` have had an optimizer step since `record_checksums`.
+        `log` watches the limited blocks. `stepped_paths` have had an optimizer step since its
+        `record_step`.
         """
+        edits = log.find_edits()
         for block in sorted(self._exceeded_blocks):
-            if not self._list_paths([block]).isdisjoint(stepped_paths):
+            paths = self._list_paths([block])
+            if paths.intersection(stepped_paths) or paths.isdisjoint(edits.after_last_step):
                 continue
-            if not self._step_checks[block].has_edit():
-                continue
-            if not self._step_checks[block].has_same_values(self._limit_checks[block]):
+            if paths & edits.before_last_step:
                 raise ConfigurationError(
                     f"block {block!r} changed beyond {self.limited_blocks[block]} and was edited "
                     "after the last finish_step, so nothing is sent; stop training the blocks in "
@@ -184,10 +174,6 @@ class TrainingLimiter:
             self._session.binding.model,
         )
         return {path for path, parameter in model.named_parameters() if id(parameter) in ids}
-
-    def _start_check(self, block: str) -> EditCheck:
-        tensors = select_tensors(self._session.binding, [block], TensorKind.PARAMETER)
-        return EditCheck(map(get_trained_tensor, tensors.values()))
 
     def _select_tensors(self, blocks: Collection[str]) -> dict[str, Tensor]:
         kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)

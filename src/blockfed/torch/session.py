@@ -26,7 +26,6 @@ from blockfed.site.policy import TooFewExamplesError, WithdrawnUpdateError, read
 from blockfed.torch.arrays import convert_to_tensor
 from blockfed.torch.binding import Arrays, ModelBinding, ModelMismatchError
 from blockfed.torch.declaration import AmbiguousTrainingError, BlockSelection, BlockSelector
-from blockfed.torch.dp_guard import allow_changes
 from blockfed.torch.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.evaluation_state import enter_training_mode
 from blockfed.torch.evidence import ReferenceReader
@@ -157,7 +156,8 @@ class SiteSession:
             ids = set(map(id, tensors.values()))
             layers = [x for x in model.modules() if ids.intersection(map(id, x.parameters(False)))]
             # Unlike `_verify_privacy`, `allow_changes` also works at the end of a private step.
-            with allow_changes(model), enter_training_mode(nn.ModuleList(layers)):
+            check = self.privacy.guard.allow_changes() if self.privacy else contextlib.nullcontext()
+            with check, enter_training_mode(nn.ModuleList(layers)):
                 if self._private_store.save_interim_tensors(tensors):
                     self._private_history.record_save(tensors.values())
         except SAVE_ERRORS as error:
@@ -186,20 +186,23 @@ class SiteSession:
         self._lost_blocks = lost_blocks
         self.save_private_blocks(is_submitted=False)
 
-    def save_after_interruption(self, is_at_boundary: bool = True) -> None:
-        """Save the private blocks without the client, and without raising over another error.
+    def save_unverified_private_blocks(self) -> None:
+        """Write them to a conflict file, after which `save_after_interruption` does nothing."""
+        if sys.is_finalizing() or self._has_left_boundary:
+            return
+        self._has_left_boundary = True
+        try:
+            self._verify_privacy()
+            self._private_store.save_unverified_tensors(self._find_private_tensors())
+        except SAVE_ERRORS as error:
+            logger.error("the private blocks were not saved: %s", error)
 
-        Unless `is_at_boundary`, they go to a conflict file, and later calls do nothing.
-        """
+    def save_after_interruption(self) -> None:
+        """Save the private blocks without the client, and without raising over another error."""
         if sys.is_finalizing() or self._has_left_boundary:
             return
         try:
-            self._has_left_boundary = not is_at_boundary
             tensors = self._find_private_tensors()
-            if not is_at_boundary:
-                self._verify_privacy()
-                self._private_store.save_unverified_tensors(tensors)
-                return
             self._save_private_tensors(tensors, is_submitted=False)
             if not self.privacy:  # steps outside the loop may lack the noise
                 self._private_history.observe_later_steps(tensors.values())

@@ -13,6 +13,7 @@ from torch import nn
 from blockfed.errors import ConfigurationError
 from blockfed.site.client import Submission
 from blockfed.torch.boundary import find_private_paths
+from blockfed.torch.edit_check import EditLog
 from blockfed.torch.evaluation_state import use_training_mode
 from blockfed.torch.examples import StepExamples
 from blockfed.torch.exit_barrier import FULL_MATCH, BoundaryMatch
@@ -95,6 +96,7 @@ class ShardedRound:
         self._round = owner_round  # None on the other ranks
         self._steps = StepTracker(model)
         self._iterates = IterateCopies(model)
+        self._limit_edits = EditLog(model)
         self._has_submitted = False
         paths = ranks.run_on_owner(lambda: find_private_paths(owner_round._session.binding))
         directory = owner_round and owner_round._session.client.directory
@@ -108,8 +110,10 @@ class ShardedRound:
             owner_round._steps.close()
             owner_round._steps = self._steps  # under FSDP2, no optimizer has the owner's module
             owner_round._boundary, owner_round._held = self._boundary, self._held
+            owner_round._limit_edits = self._limit_edits
         if ranks.host_copy:  # until a gather, it lacks the round's steps
             self._record_match(BoundaryMatch(is_whole=False, is_private=True))
+            ranks.host_copy.edit_logs = [self._limit_edits, self._held.edit_log]
 
     @property
     def seconds_left(self) -> float:
@@ -131,11 +135,13 @@ class ShardedRound:
     ) -> None:
         ranks = self._ranks
         due = ranks.run_on_owner(lambda: self._round._count_step(example_counts, example_count))
+        self._limit_edits.record_step()
         if due:
             with self._modes.enter_load_modes(ranks):
                 self._held.restore_blocks(due)
                 ranks.gather_state()
-                paths = ranks.run_on_owner(lambda: self._round._limit_blocks(due))
+                paths = ranks.run_on_owner(lambda: self._round._limiter.limit_blocks(due))
+                self._limit_edits.watch_parameters(paths)
                 self._iterates.save_iterates(paths)
             self.limited_blocks = self.limited_blocks.union(due)
         self._boundary.finish_step()
