@@ -46,11 +46,11 @@ module at its start, the progress is assigned again. Only a constructed gradient
 | Exit | Decision |
 |---|---|
 | SIGTERM, Ctrl-C | The signal handler leaves a flag, so the last boundary is verified and resumed. |
-| `break`, an exception, `sys.exit` | They cannot be told apart, and an edit before `break` is permanent. The module is saved as it is, unless `copy_progress` has declared later edits temporary. |
+| `break`, an exception, `sys.exit` | They cannot be told apart. The module stays as it is, unless `copy_progress` has declared later edits temporary. Private blocks that differ from the boundary go to a [conflict file](review-boundaries.md). |
 | SIGTERM under FSDP2 without `finish_step` | Each rank's timer would end it at another step, and the shards would not match. The first rank's decision is broadcast after each optimizer step. |
 
 The prototype shifted every parameter of a schedule-free optimizer without a check, which adds the progress twice after the program's own checkpoint.
-`EditCheck` follows the mode switches, so that edit raises too. Under FSDP2, it reads only the first rank's shard.
+`EditLog` follows the mode switches, so that edit raises too. Under FSDP2, each gather collects every rank's edits.
 
 The exit under FSDP2 is raised from a step observer. It first skipped the remaining observers, whose order differs among ranks, so
 the ranks' step counts differed, and 2 of 3 runs of its test dropped the round. Every observer now runs.

@@ -36,7 +36,7 @@ Only the private tensors are gathered, and the host copy takes them after the la
 ## The exit
 
 Every exit enters the barrier. Each rank reports whether its shards match its last boundary, and how many boundaries it has seen: ranks that each match their own can still be one step apart.
-`join_federation` keeps any edit before a `break`, which it cannot tell from an exception, so its ranks compare their optimizer steps too.
+The ranks of `join_federation` compare their optimizer steps too.
 Unless all agree, the gathered values go to a conflict file. Nothing is gathered if a rank has an unmatched collective, with which the gather would pair.
 
 | Regression of the undone attempt | Now |
@@ -48,7 +48,7 @@ Unless all agree, the gathered values go to a conflict file. Nothing is gathered
 The first trigger was repeated under `torchrun` with three CPU ranks, once for each loop and signal: rank 0 slept, and the others were blocked in a step. All four jobs left `progress.safetensors` and the private block of their last step.
 `torchrun` ended 16 to 17 s after the signal, but 27 s after SIGTERM in the continuous loop, which is close to its limit of 30 s.
 
-**Limits.** Steps after the last periodic save are lost by SIGKILL, or if a rank never leaves. After SIGTERM, a rank that is busy outside collectives still gets 30 s, which a scheduler may not grant. An exception that reaches every rank of `join_federation` inside an edit or an optimizer step is saved like a `break`.
+**Limits.** Steps after the last periodic save are lost by SIGKILL, or if a rank never leaves. After SIGTERM, a rank that is busy outside collectives still gets 30 s, which a scheduler may not grant.
 Nothing here has run on NCCL.
 
 **Tests.** `test_private_saves.py` and `test_sharded_exits.py` in `tests/torch_adapter`.
