@@ -33,7 +33,8 @@ With K = 1 and two sites whose norms differ 1,000-fold, the guard keeps refusing
 
 ## The changed fault tests
 
-The rules for accepted updates are stricter than in 0.3.1, and the deleted cases need a refused release or the former variable scale. Two checkers became less strict:
+The rules for accepted updates are stricter than in 0.3.1. The deleted cases need a refused release or the former variable scale, except
+one expected failure of `test_feature_level.py`: a late worker after the restore of a 0.3.0 backup, which still opens. Two checkers became less strict:
 
 | Checker | Change | Evidence that it can be stricter |
 |---|---|---|
