@@ -25,3 +25,18 @@ them, but not if any parameter differs as well: a swapped average includes the s
 | Under differential privacy, the periodic save found the guard by the module's first parameter. After `load_state_dict(assign=True)` it found none, and stored a step without noise. | It uses the session's guard. |
 | `test_step_of_another_optimizer_is_neither_sent_nor_saved` had become weaker: it accepted any content from the first boundary, and no save was due at the plain step. | It checks that content, and a save is due at every boundary. |
 | Three kinds of deleted tests had no successor with the new call: a permanent merge before SIGTERM in the continuous loop, a restored epoch before SIGTERM, and a partial reload of a held block before SIGTERM. | Added. All passed without a change of the code. |
+
+## Mutations
+
+Each of these 12 mutations failed the tests in the second column. The other pairs were only read.
+
+| Mutation | Tests |
+|---|---|
+| The boundary always matches | `test_interruptions.py` |
+| Its copy is not restored; an exception verifies no private block | `test_round_interruptions.py` |
+| No error for an edit before the first step; none for a partial reload; only rank 0's edits of a held block count | `test_resume_progress.py` |
+| `resume_progress` writes nothing | `test_program_edits.py` |
+| No error for an edit beyond a limit | `test_excess_steps.py` |
+| Only rank 0's edits of a limited block count | `test_limits.py` |
+| A schedule-free optimizer is read in its current mode | `test_schedule_free.py` |
+| The periodic save has no guard; it finds the guard by the first parameter | `test_dp_cluster.py` |
