@@ -14,6 +14,7 @@ from unittest import mock
 import numpy as np
 
 from blockfed.client import chunk_io
+from blockfed.codec.summation import WeightedSum
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.sites import SequenceId
@@ -54,13 +55,13 @@ def _read_missing_as_zero(original, accumulators, chunk, batch_id):
     try:
         return original(accumulators, chunk, batch_id)
     except RequestError:
-        return np.zeros(chunk.size // 4, np.float32)
+        return WeightedSum(np.zeros(chunk.size // 4, np.float32))
 
 
 def _fold_in_place(original, parent, *arguments):
     result = original(parent, *arguments)
     if parent is not None:
-        parent[:] = result
+        parent.values[:] = result.values
     return result
 
 
@@ -127,14 +128,14 @@ MUTATIONS = {
             "blockfed.server.coordinator.assignment._locate_accumulators": (
                 _ignore_lost_accumulators
             ),
-            "blockfed.server.worker.accumulators.Accumulators.get_values": _read_missing_as_zero,
+            "blockfed.server.worker.accumulators.Accumulators.get_sum": _read_missing_as_zero,
         },
         "P[346]",
         ("cut_all_power",),
         (workers.FINALIZE.path,),
     ),
     "1_accumulators_are_mutable": Mutation(
-        {"blockfed.server.worker.shard.fold_payloads": _fold_in_place},
+        {"blockfed.server.worker.shard.add_terms": _fold_in_place},
         "P[36]",
         ("crash_node",),
         (workers.FOLD.path,),

@@ -7,6 +7,7 @@ from contextlib import contextmanager
 import numpy as np
 
 from blockfed.codec.kernels import encode_values, fold_payloads, view_bytes, view_values
+from blockfed.codec.summation import WeightedSum, add_terms
 from blockfed.concurrency import run_all
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
@@ -145,16 +146,16 @@ class Shard:
     ) -> AsyncIterator[Frame]:
         for chunk in chunks:
             parent_id = command.parents.get(chunk.block)
-            values = self._accumulators.get_values(chunk, parent_id) if parent_id else None
+            total = self._accumulators.get_sum(chunk, parent_id) if parent_id else None
             terms = await staging.read_terms(chunk, _select_members(chunk, command.members, None))
             terms += [(sums[chunk.index], 1) for sums in partial_sums if chunk.index in sums]
             if terms:
-                values = fold_payloads(values, terms)
-            elif values is None:  # every chunk of a block has an accumulator at the block's head
+                total = add_terms(total, terms)
+            elif total is None:  # every chunk of a block has an accumulator at the block's head
                 is_wide = command.has_wide_sums and chunk.can_be_wide  # or it would narrow the sum
-                values = np.zeros(chunk.value_count * (1 + is_wide), np.float32)
-            self._accumulators.store_values(chunk.index, command.stamp, values)
-            yield Frame(chunk.index, view_bytes(values))
+                total = WeightedSum(np.zeros(chunk.value_count * (1 + is_wide), np.float32), 0)
+            self._accumulators.store_sum(chunk.index, command.stamp, total)
+            yield Frame(chunk.index, view_bytes(total.values))
             await asyncio.sleep(0)
 
     async def _copy_accumulators(self, source: AccumulatorSource) -> None:
