@@ -80,7 +80,7 @@ class RequestHandler:
         self.error_code = error.code
         if error.code is ErrorCode.BAD_REQUEST:
             self._router.charge_units(self._peer, WASTED_REQUEST_UNITS)
-        return HTTP_STATUSES.get(error.code, 503), framing.encode_error(error)
+        return _get_status(error), framing.encode_error(error)
 
     async def _dispatch_request(self) -> bytes | None:
         """Return the reply, or None after sending a download."""
@@ -150,7 +150,11 @@ class RequestHandler:
 async def refuse_connection(stream: TlsStream, error: RequestError) -> None:
     """Answer the connection's first request without reading it."""
     content = framing.encode_error(error)
-    await stream.write(_encode_head(HTTP_STATUSES[error.code], len(content), False), content)
+    await stream.write(_encode_head(_get_status(error), len(content), False), content)
+
+
+def _get_status(error: RequestError) -> int:
+    return HTTP_STATUSES.get(error.code, 503)
 
 
 def _encode_head(

@@ -12,6 +12,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Router
 from blockfed.transport.cpu_budget import measure_steps
+from blockfed.transport.file_limit import FileLimit
 from blockfed.transport.handshakes import PendingHandshakes
 from blockfed.transport.request_handler import RequestHandler, refuse_connection
 from blockfed.transport.session import TlsSession
@@ -28,6 +29,9 @@ STALL_TIMEOUT_SECONDS = 120.0
 KEEPALIVE_TIMEOUT_SECONDS = 3600.0
 LINGER_TIMEOUT_SECONDS = 10.0
 ACCEPT_RETRY_SECONDS = 1.0
+# While the limit on open files keeps new connections in the listen backlog:
+FILE_LIMIT_RETRY_SECONDS = 0.02
+FILE_LIMIT_HANDSHAKE_TIMEOUT_SECONDS = 3.0
 LISTEN_BACKLOG = 4096
 ACCEPTS_PER_ITERATION = 32
 # RFC 8446, section 5.5 allows 389 GB under one AES-GCM key, and OpenSSL never updates it.
@@ -63,8 +67,9 @@ class _Server:
         self._listener = listener
         self._loop = asyncio.get_running_loop()
         self._streams: dict[asyncio.Task[None], TlsStream] = {}
-        self._handshakes = PendingHandshakes()
-        self._site_connections = SiteConnections(router)
+        self._file_limit = FileLimit()
+        self._handshakes = PendingHandshakes(self._file_limit.descriptor_count)
+        self._site_connections = SiteConnections(router, self._file_limit)
         self._sweep_task = asyncio.create_task(self._site_connections.run())
         listener.setblocking(False)
         self._accept_handle = self._loop.call_soon(self._start_accepting)
@@ -77,23 +82,31 @@ class _Server:
     def _start_accepting(self) -> None:
         self._loop.add_reader(self._listener, self._accept_connections)
 
+    def _pause_accepting(self, delay_seconds: float) -> None:
+        self._loop.remove_reader(self._listener)
+        self._accept_handle = self._loop.call_later(delay_seconds, self._start_accepting)
+
     def _accept_connections(self) -> None:
         for _ in range(ACCEPTS_PER_ITERATION):
             try:
+                if not self._file_limit.can_accept_connection(self._listener):
+                    self._site_connections.request_descriptors()
+                    self._handshakes.evict_expired_tasks(FILE_LIMIT_HANDSHAKE_TIMEOUT_SECONDS)
+                    self._pause_accepting(FILE_LIMIT_RETRY_SECONDS)
+                    return
                 connection, (host, port, *_) = self._listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:  # such as the limit on open files
                 logger.error("cannot accept a connection: %s", error)
-                self._loop.remove_reader(self._listener)
-                self._accept_handle = self._loop.call_later(
-                    ACCEPT_RETRY_SECONDS, self._start_accepting
-                )
+                self._pause_accepting(ACCEPT_RETRY_SECONDS)
                 return
             close_in_forked_children(connection)
             session = create_session(self._credentials.context, server_name=None)
             stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
-            task = asyncio.create_task(self._serve_connection(stream, session, host))
+            task = asyncio.create_task(
+                self._serve_connection(stream, session, host, connection.fileno())
+            )
             self._streams[task] = stream
             task.add_done_callback(self._close_connection)
             self._handshakes.add_task(task, host)
@@ -104,11 +117,13 @@ class _Server:
         with suppress(asyncio.CancelledError):
             task.result()
 
-    async def _serve_connection(self, stream: TlsStream, session: TlsSession, host: str) -> None:
+    async def _serve_connection(
+        self, stream: TlsStream, session: TlsSession, host: str, descriptor: int
+    ) -> None:
         task = asyncio.current_task()
         assert task is not None
         try:
-            await self._serve_peer(stream, session, task)
+            await self._serve_peer(stream, session, task, descriptor)
         except (RequestError, TimeoutError, ValueError) as error:
             logger.debug("closing the connection from %s: %r", stream.label, error)
         stream.stop_watching()
@@ -118,7 +133,7 @@ class _Server:
                 await stream.discard_input()
 
     async def _serve_peer(
-        self, stream: TlsStream, session: TlsSession, task: asyncio.Task[None]
+        self, stream: TlsStream, session: TlsSession, task: asyncio.Task[None], descriptor: int
     ) -> None:
         step_seconds: list[float] = []
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
@@ -129,7 +144,7 @@ class _Server:
             stream.cpu_budget.charge_seconds(sum(step_seconds))
             await stream.cpu_budget.wait_until_available()
         self._handshakes.remove_task(task)
-        if error := self._site_connections.admit_connection(peer):
+        if error := self._site_connections.admit_connection(peer, descriptor):
             await refuse_connection(stream, error)
             return
         with self._site_connections.register_connection(peer, task, stream):
@@ -145,7 +160,7 @@ class _Server:
         while True:
             async with asyncio.timeout(KEEPALIVE_TIMEOUT_SECONDS):
                 await stream.wait_for_data()
-            stream.idle_since = None
+            stream.idle_since, started_at = None, time.monotonic()
             if time.time() > peer.expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
                 return  # the caller reconnects, with its renewed certificate and a new key
             exchange = RequestHandler(self._router, peer, stream, task.cancel)
@@ -155,4 +170,6 @@ class _Server:
             if not is_reusable or task.cancelling():  # a handler may have absorbed a cancellation
                 return
             stream.idle_since = time.monotonic()
+            if self._site_connections.reclaim_descriptor(peer, stream.idle_since - started_at):
+                return
             await asyncio.sleep(0)
