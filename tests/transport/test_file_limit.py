@@ -55,9 +55,10 @@ def test_site_releases_its_descriptor_after_a_long_poll_only_at_the_limit(tmp_pa
         async with start_pair(tmp_path) as pair, HttpNetwork(pair.network.credentials) as network:
             for _ in range(2):
                 assert await send_request(pair.network, pair.address, "call")
-            with monkeypatch.context() as patches, pytest.raises(RequestError, match="open files"):
+            with monkeypatch.context() as patches:
                 patches.setattr(FileLimit, "is_reserved", lambda *_: True)
-                await send_request(network, pair.address, "call")
+                with pytest.raises(RequestError, match="open files"):
+                    await send_request(network, pair.address, "call")
 
             assert await send_request(pair.network, pair.address, "call")
 
