@@ -104,6 +104,8 @@ class OptimizerModes:
             yield is_converted
 
     def record_step_start(self, optimizer: Optimizer) -> None:
+        if not (self._records or _list_iterates(optimizer)):
+            return
         if not (ids := self._paths_by_id.keys() & map(id, list_parameters(optimizer))):
             return
         for other, record in self._records.items():

@@ -114,16 +114,13 @@ class TensorWriter:
 
 
 def copy_tensors(
-    sources: Mapping[str, Tensor],
-    targets: Mapping[str, Tensor],
-    model: nn.Module | None,
-    writer: TensorWriter | None = None,
+    sources: Mapping[str, Tensor], targets: Mapping[str, Tensor], model: nn.Module | None
 ) -> None:
     """Copy each source that has a target. An interrupt is raised only after the last copy."""
     if not sources:
         return
     model = nn.Module() if model is None else model
-    writer = writer or TensorWriter(model)
+    writer = TensorWriter(model)
 
     def copy_all() -> None:
         for name in filter(targets.__contains__, sources):
