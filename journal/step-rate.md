@@ -1,0 +1,63 @@
+# The adapter's work in each step
+
+With [boundary checksums](boundary-checksums.md), `benchmarks.step_overhead` kept 89.5% of the bare step rate, against a target of 95%.
+**The target is still missed.** The one adopted change saves 0.14 of about 5 ms.
+
+`alternatives/step_overhead_parts.py` runs that workload for several source trees, alternating single steps on one core of an AMD EPYC
+at load averages of 100 to 160. Times are CPU milliseconds for each step, means of 150. Two processes with the same code
+differed by up to 1.1 ms in the whole step, so only the parts can be compared. For the same reason, the 91.0, 91.8 and 92.5% that the benchmark
+gave with the first and third changes below show no gain over 89.5%.
+
+## Profile and floor
+
+Seven processes at 4c374e8 in four runs, with a bare step of 49 to 57 ms, which allows 2.6 to 3.0 ms:
+
+| Part | Milliseconds |
+|---|---|
+| XXH3 of 14.3 MB | 1.14-1.64 |
+| Listing 96 tensors in 97 modules | 0.42-0.46 |
+| The rest of `finish_step`: counts, limits, signal handlers | 0.54-0.66 |
+| Stale weights: 4,096 elements of 8 matrices, before and after the optimizer | 0.83-1.03 |
+| Stale weights: 32 elements of every tensor, likewise | 0.79-0.95 |
+| Stale weights: selecting the samplers | 0.20-0.29 |
+| Other threads | 0.27-0.64 |
+| Whole overhead, with the other hooks and evicted cache lines | 5.1-6.1 |
+
+One core read 14.3 MB at 14.4 GB/s with NumPy's `max`, and at 12.0 GB/s with XXH3, which hashes 72 GB/s from its L2 cache. So a complete checksum
+takes at least 1.0 ms, or 2% of the step, and a faster hash function gains nothing. That floor alone
+does not exclude 95%. But all other parts would have to shrink from about 4 ms to 1.5 ms. They are many short Python calls on objects that
+the step has probably evicted from the cache, and all the gains below add up to 0.9 ms.
+
+## Options
+
+| Change | Part | Before | After | Decision |
+|---|---|---|---|---|
+| **Skip the schedule-free checks without iterates** | `OptimizerModes.record_step_start` | 0.16-0.19 | 0.03 | Adopted |
+| Sample all CPU tensors in one NumPy gather over raw addresses | `RevertCheck.record_step` | 2.02 | 1.61 | See below |
+| Judge the runs in batches of 64, as on an accelerator | The same | 1.84-1.89 | 1.79-1.86 | No gain alone |
+| The gather and the batches | The same | 2.02, 2.15 | 1.41, 1.48 | See below |
+| With both, judge a block's sample at the next step's start | The same | 1.41 | 1.41 | No gain |
+| Hash in reverse order, for the optimizer's last writes in the cache | `compute_checksums` | 1.42 | 1.45 | No gain |
+| Cache the `ctypes` array types | The same | 1.50, 1.60 | 1.53, 1.55 | No gain |
+| Compare samples as bytes, measured with the batches | `_BlockSampler._take_sample` | 1.02, 1.01 | 1.13, 1.19 | No gain |
+| Skip `Tensor.to` on a single device | `_BlockSampler.read_sample` | 0.65, 0.65 | 0.65, 0.69 | No gain |
+| Look up only buffers among the non-persistent names | `_list_records` | 0.46, 0.45 | 0.42, 0.46 | No gain |
+| `_signal.getsignal`, without the conversion to an enum | `_wrap_handlers` | 0.12, 0.13 | 0.02 | A private module, for 0.2% |
+
+The last five are in `alternatives/step_micro_optimizations.patch`. The batches first seemed to save 0.2 ms, but the block sampler, which runs next,
+slowed by nearly as much, presumably because it then pays for the first use of the same PyTorch kernels.
+
+The gather with the batches, `alternatives/host_reader.patch`, gains 1.1% of the step rate, and only on a CPU. It adds a second sampling path of 60 lines in which
+a mistake is a segmentation fault, and still misses the target, so it was rejected. Sampling less often would weaken the check for stale weights.
+Not built: one native call for each hook, which would list, sample and hash the tensors.
+
+## The broadcast in `RoundBoundary._exit_if_due`
+
+It runs once in each step, and only on several ranks: in `finish_step`, or under FSDP2 after the optimizer step of a program without that call.
+It sends one byte through Gloo. `alternatives/exit_broadcast.py` gave 0.21 to 0.31 CPU ms on the sender and 0.30 to 0.69 ms on the receiver,
+over loopback. It stays: all shards must stop at one step, and an asynchronous broadcast would send as much and delay the exit by a step.
+
+## Dead code
+
+Vulture, a search for repeated lines, and a scan for unread attributes and for parameters that no call passes found one unused parameter in `torch/`.
+`ShardedRound._model` looked unused too, but `use_training_mode` reads it, as two failed tests showed.
