@@ -20,3 +20,5 @@ limit of 64 and rounds that wait for every site, the test was stopped unfinished
 3 s or more, and its site is refused for 2 s, since it would otherwise reconnect first. Two such rounds then counted all 70 sites, in 93 s.
 
 A node at its limit is therefore slow, and the log still asks for a higher one. The reserve does not bound the node's own files or relayed calls.
+Refused sites are not queued, so their wait has no bound. With 150 sites, three replicas and two workers, each node limited to 128, on an overloaded machine,
+six versions committed and no node logged an error, but at least one site waited over 90 s for its outcome.
