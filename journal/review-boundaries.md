@@ -11,11 +11,12 @@ during a swap of averaged weights, or within an optimizer step, replaced the onl
 |---|---|
 | Read the caller's bytecode | Not built. It is a guess, and fails for `contextlib.closing`. |
 | Verify only rounds that call `finish_step` | Not built. The simplest loop would keep the bug. |
-| **Verify the private blocks at every exit** | Chosen. A mismatch goes to a conflict file, and the module is not written. |
+| **Verify the private blocks at every exit** | Chosen. A mismatch goes to a conflict file, and no parameter is written. |
 
 The cost: a permanent private edit, or a step without its `finish_step`, just before `break` is in that file too. So is the private
-training of master weights or compiled steps that never reached a boundary. Private buffers may differ, because every forward pass changes
-them, but not if any parameter differs as well: a swapped average includes the statistics.
+training of master weights or compiled steps that never reached a boundary. Private buffers return to the boundary's values, as in the continuous loop.
+
+A first version saved them as they were, if all parameters matched. In 3 of 240 jobs with random faults, that stored the statistics of an unfinished step.
 
 ## Other findings
 

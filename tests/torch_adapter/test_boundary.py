@@ -149,16 +149,3 @@ def test_device_operations_do_not_depend_on_the_tensor_count():
     assert logs[0] == logs[1]
     kernel_names = [name for name in logs[0] if name != "view"]
     assert kernel_names == ["_foreach_copy_"] * 2 + ["cat", "sum"] * GROUP_COUNT
-
-
-@pytest.mark.parametrize("has_shared_edit", [False, True])
-def test_private_statistics_match_unless_a_parameter_changed_too(has_shared_edit):
-    boundary = Boundary(model := nn.BatchNorm1d(2))
-    boundary.private_paths = ["running_mean"]
-    boundary.record_state()
-    model.weight.data += has_shared_edit
-    assert boundary.matches_private_tensors()
-
-    model(torch.ones(2, 2))
-
-    assert boundary.matches_private_tensors() != has_shared_edit

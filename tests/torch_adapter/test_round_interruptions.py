@@ -15,7 +15,7 @@ from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_ste
 from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_held_progress import train_masters
 from tests.torch_adapter.test_private_saves import read_private_values
-from tests.torch_adapter.test_program_edits import enter_round
+from tests.torch_adapter.test_program_edits import EditFederation, enter_round
 from tests.torch_adapter.test_termination import terminate_and_wait
 
 INDEXES = [0, 4095]  # one in each rank's shard
@@ -140,6 +140,28 @@ def test_exception_saves_no_temporary_edit_of_a_private_block(
     has_private_edit = edit_model is swap_average  # the first boundary saved step 0
     assert conflicts == [[0.5, 0.5]] * has_private_edit
     assert read_private_values(directory)[:2].tolist() == [1, not has_private_edit]
+
+
+@pytest.mark.parametrize("has_finish_step", [True, False])
+def test_exception_saves_the_private_statistics_of_the_last_boundary(tmp_path, has_finish_step):
+    blocks = """
+        { name = "trunk", tensors = ["0.*"], modalities = ["report"] },
+        { name = "norm", tensors = ["1.*"], private = true },
+    """
+    model = nn.Sequential(nn.Linear(2, 2), nn.BatchNorm1d(2, momentum=1))
+    with (
+        EditFederation(tmp_path, model, 1, blocks) as federation,
+        enter_interrupted_round(model, federation.site_directory) as training_round,
+    ):
+        model[1](torch.ones(2, 2)).sum().backward()
+        torch.optim.SGD(model.parameters()).step()
+        model[1](torch.full((2, 2), 5.0))
+        if has_finish_step:
+            training_round.finish_step({"report": 1}, example_count=1)
+        raise MemoryError
+
+    tensors = load_file(federation.site_directory / "private.safetensors")
+    assert tensors["1.running_mean"].tolist() == [5 if has_finish_step else 1] * 2
 
 
 @pytest.mark.parametrize("has_copy", [True, False])

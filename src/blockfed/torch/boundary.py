@@ -56,16 +56,10 @@ class Boundary:
             for record, parameters, _ in self._list_records():
                 record.copy_parameters(parameters, self._directory)
 
-    def matches_module(self) -> bool:
+    def matches_module(self, is_private_only: bool = False) -> bool:
         """Return whether every parameter has the bits that it had at the last boundary."""
-        return all(record.matches_parameters(x) for record, x, _ in self._list_records())
-
-    def matches_private_tensors(self) -> bool:
-        """Their buffers may differ, as after a forward pass, unless any parameter does."""
-        ((record, parameters, buffers),) = self._list_records(is_private_only=True)
-        if record.matches_buffers(buffers):
-            return record.matches_parameters(parameters)
-        return self.matches_module()
+        records = self._list_records(is_private_only)
+        return all(record.matches_parameters(x) for record, x, _ in records)
 
     def can_restore(self, is_private_only: bool = False) -> bool:
         """Return what `restore_values` would return, without a write."""
@@ -184,11 +178,6 @@ class _Record:
         synchronize_devices(parameters.values())  # an edit may be on another stream
         return self.checksums is not None and are_checksums_equal(
             self.checksums, self._reader.compute_checksums(parameters.values())
-        )
-
-    def matches_buffers(self, buffers: Tensors) -> bool:
-        return _describe_tensors(buffers, True) == _describe_tensors(self._buffers, True) and all(
-            torch.equal(buffer, self._buffers[path]) for path, buffer in buffers.items()
         )
 
     def can_restore(self, parameters: Tensors, buffers: Tensors) -> bool:

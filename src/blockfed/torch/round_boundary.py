@@ -78,12 +78,14 @@ class RoundBoundary(Boundary):
         """Return which tensors the exit may save, after restoring those of the last boundary.
 
         A generator cannot tell an exception from `break`, so an edit may be temporary or permanent.
-        It then stays in the module, and is written only to files that no job loads by itself.
+        Edited parameters then stay in the module, and go only to files that no job loads by itself.
         """
         if self._is_closed:
             return FULL_MATCH
         if not (termination.is_interrupted or self._has_requested_copy):
-            return BoundaryMatch(is_whole=True, is_private=self.matches_private_tensors())
+            is_match = self.matches_module(is_private_only=True)
+            is_private = is_match and self.restore_values(is_private_only=True)  # only the buffers
+            return BoundaryMatch(is_whole=True, is_private=is_private)
         is_whole = self.restore_values()
         return BoundaryMatch(is_whole, is_whole or self.restore_values(is_private_only=True))
 
