@@ -1,0 +1,1 @@
+"""Training jobs that signals and exceptions end at random times, and their oracle."""
