@@ -153,7 +153,7 @@ class BlockHistory:
         if self.block in event["limited"]:
             return self.explain_limit(event)
         if self.block in event["frozen"]:
-            return self.explain_freeze(event)
+            return "freeze" if self.has_fault_at_fetch("freeze", event) else None
         offers = [x for x in self.updates if step in x["steps"].get(self.modality, ())]
         if any(self.has_counted(x) for x in offers):
             return None
@@ -194,7 +194,11 @@ class BlockHistory:
         is_pending = previous and previous[-1]["base"] == last["base"]
         if is_pending and previous[-1]["id"] not in self.run.commits:
             return self.explain_refusal(previous[-1], following, times)
-        if not offers and is_pending and self.has_joined_offer(sighting, previous[-1]):
+        lacks_block = is_pending and self.modality not in previous[-1]["steps"]
+        if lacks_block and self.has_fault_at_fetch("remove_modality", event):
+            return "a new modality before the next merge (docs/known-issues.md)"
+        may_join = is_pending or (previous and any(self.is_saved(step, x) for x in between))
+        if not offers and may_join and self.has_joined_offer(sighting, previous[-1]):
             offers = previous[-1:]
         return self.explain_hold(offers[-1], following) if offers else None
 
@@ -255,16 +259,16 @@ class BlockHistory:
                 return min(max(0, int(seconds / self.run.round_seconds) - 1), MAX_STALENESS)
         return 0
 
-    def explain_freeze(self, event):
-        """A site learns of an unfreezing with its next version, so a freeze must span a fetch."""
+    def has_fault_at_fetch(self, kind, event):
+        """A site learns of its end with the next version, so the fault must span a fetch."""
         times = [  # the fetch of the step's base follows each of these
             x["time"]
             for x in self.events
             if x["time"] < event["time"]
             if x["type"] == "start" or (x["type"] == "update" and x["base"] < event["base"])
         ]
-        is_frozen = self.run.has_fault("freeze", self.site, max(times), event["time"])
-        return "freeze" if is_frozen and self.modality == "pathology" else None
+        has_fault = self.run.has_fault(kind, self.site, max(times), event["time"])
+        return has_fault and self.modality == "pathology"
 
     def explain_refusal(self, update, following, times):
         if self.run.has_fault("remove_modality", self.site, *times):
