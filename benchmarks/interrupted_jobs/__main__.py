@@ -1,4 +1,4 @@
-"""Runs JOB_COUNT interrupted jobs at each of 12 sites, and checks the versions and private files."""
+"""Runs JOB_COUNT interrupted jobs at each of 12 sites, and checks versions and private files."""
 
 import argparse
 import json
@@ -36,7 +36,7 @@ parser = argparse.ArgumentParser("python -m benchmarks.interrupted_jobs", descri
 parser.add_argument("directory", type=Path)
 parser.add_argument("job_count", type=int)
 parser.add_argument("seed")
-parser.add_argument("--fault", choices=["boundary", "private"], default="", help="a seeded fault")
+parser.add_argument("--fault", choices=["boundary", "restore", "private"], default="")
 arguments = parser.parse_args()
 directory = arguments.directory.resolve()
 for name in ("jobs", "versions"):

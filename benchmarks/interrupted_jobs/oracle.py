@@ -17,7 +17,8 @@ from safetensors.numpy import load_file
 SITE_COUNT, JOB_STEP_COUNT, ROUND_STEP_COUNT = 12, 48, 8
 BLOCKS = ("local", "common", "rare", "held")
 TOLERANCE = 1e-5
-EXPECTED_ERRORS = re.compile("ZeroDivisionError|SIGTERMException|gloo")  # gloo: a rank has exited
+# gloo: the other rank has exited. An ignored exception has its type on a later line.
+EXPECTED_ERRORS = re.compile("ZeroDivisionError|SIGTERMException|gloo|Exception ignored")
 
 
 class JobHistory:
