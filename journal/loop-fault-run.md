@@ -93,3 +93,19 @@ The script and the checker were unchanged. Each run took 200 s, on an overloaded
 
 With seed 2, a continuous job took a snapshot 20 ms after the operator had returned its modality, and did not know that yet. The snapshot lacked the block, so the merge did not carry
 its later steps. 0.3.0 has this [open bug](../docs/known-issues.md#training-loops) too. [Two fixes failed](bug-steps-after-new-modality.md), so a run with that timing still fails.
+
+## After the boundary rules
+
+Three runs of 240 s at 4c00131 each failed with lost steps in one block of one site. None had a wrong factor or a lost private step.
+
+| Seed | Versions | Lost steps | Cause |
+|---|---|---|---|
+| 2 | 99 | 1 | A later job added it to held progress and saved both. Other sites then changed the block. |
+| 71 | 101 | 1 | Likewise, and the held progress expired. |
+| 5 | 95 | 18 | The [open bug](bug-steps-after-new-modality.md) of steps after a new modality |
+
+The manual says that a held block's later steps count or expire with it, but the checker applied that only to steps with the offer's base. It now also applies it to a step
+that a progress file held. It accepts the open bug only if the pending update lacks the block and the modality's removal spans the fetch of the step's base, and counts it by name.
+In these three histories, the two rules changed the verdicts of exactly those 20 steps.
+
+With that checker, runs of 200 s at a1c71bd had no violation: seeds 2 and 5 in 84 and 80 versions, and seed 72, masked and with `max_local_epochs = 0.15`, in 87.
