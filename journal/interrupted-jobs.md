@@ -26,13 +26,17 @@ It does not check which power of 1/2 applies; [`loop_faults`](loop-fault-run.md)
 |---|---|---|---|---|---|---|
 | 4c00131, before long validations and repeated signals were added | 1 | 264 | 12 | 0 | 0 | **14** |
 | a1c71bd | 2 | 240 | 54 | 0 | 0 | **3** |
+| 80e72dd | 3, 4 and 5, concurrently | 216 | 42 | 0 | **8**, of one job | 0 |
 
-Both finds need `join_federation` and an exception or `sys.exit`. Each was repeated in a script of three steps, which passes without the trigger and with `join_continuously`.
+The wrong private files had two causes, which need `join_federation` and an exception or `sys.exit`. Each was repeated in a script of three steps, which passes without the trigger and with `join_continuously`.
 
 | The job ended | `private.safetensors` had | State |
 |---|---|---|
 | Inside an optimizer step or an unprotected swap | The partial step or the swapped values, without a warning or a conflict file | Fixed in 83679a6 |
-| After a forward pass | That pass's statistics: a corrupt batch left a variance of 4e10 instead of 0.9 | Open at a1c71bd |
+| After a forward pass | That pass's statistics: a corrupt batch left a variance of 4e10 instead of 0.9 | Fixed in 1a59eca |
+
+**Open: Ctrl-C during `submit` with FSDP2 dropped that round's 8 finished steps**, with a warning. The private block kept them. Rank 1 raised `KeyboardInterrupt`
+between the two broadcasts of `run_on_owner`, and rank 0 then failed in the second. This occurred once, and has not been repeated in a minimal script.
 
 ## Seeded faults
 
@@ -50,3 +54,4 @@ Both finds need `join_federation` and an exception or `sys.exit`. Each was repea
 | FSDP2 could not resize a storage | The harness called `numpy()` on an unsharded parameter. |
 | "Exception ignored" at the exit | A second Ctrl-C interrupted a finalizer or the wait for persistence. Nothing was lost. |
 | The first run showed 10 wrong files, not 14 | The oracle accepted every started step of `join_federation`. Only a round's first one ends in an implicit boundary. |
+| With seed 4, a site's last job is reported as hung (not corrected) | It resent its predecessor's update from the outbox into the paused last round, and waited for that outcome. The update then counted. |
