@@ -30,6 +30,10 @@ from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 logger = logging.getLogger(__name__)
 
 
+class ExtensionRefusedError(ConfigurationError, ValueError):
+    """The leader has refused the blocks, values or settings of an extension."""
+
+
 async def extend_model(leader: LeaderClient, config_path: Path, model_path: Path) -> int:
     """Return the number of the version that appends the new blocks, once it is committed."""
     config, model = read_config(config_path), await asyncio.to_thread(Checkpoint, model_path)
@@ -59,7 +63,7 @@ async def extend_model(leader: LeaderClient, config_path: Path, model_path: Path
     except RequestError as error:
         if error.code is not ErrorCode.BAD_REQUEST:
             raise
-        raise ConfigurationError(error.detail) from None  # like the faults that are found above
+        raise ExtensionRefusedError(error.detail) from None
 
 
 async def _commit_request(
