@@ -13,6 +13,7 @@ from blockfed.client import attestation
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.leases import VersionLease
 from blockfed.server.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
+from blockfed.server.replica import retained_versions
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.faults.experiment import wait_until
 from blockfed.testing.faults.plan import Plan
@@ -82,9 +83,11 @@ def test_fetch_across_garbage_collection_gives_a_whole_version_or_a_typed_error(
 
 
 def measure_file(path):
-    """Return its size. An attestation's numbers, such as the version's, count as one digit each."""
+    """Return its size. Version numbers, and an attestation's others, count as one digit each."""
     if path.name == attestation.FILE_NAME:
         return len(re.sub(rb"(?<=:) ?\d+", b"0", path.read_bytes()))
+    if path.name == retained_versions.RETAINED_VERSIONS_FILE_NAME:
+        return len(re.sub(rb"\d+", b"0", path.read_bytes()))
     return os.path.getsize(path)
 
 
