@@ -40,3 +40,14 @@ one expected failure of `test_feature_level.py`: a late worker after the restore
 |---|---|---|
 | `history/contributions.py` | A count above 200 medians justifies any number of holds. | In 30 new `--combined` seeds, from 77001, no block had more than one such hold. |
 | `simulation/reference.py` | The masked tolerance is 16 times as large for 12 sites of `tuvara`. | Every element of three such rounds is within the former tolerance. |
+
+## What became of the finds
+
+| Find | Result |
+|---|---|
+| A pattern misses a tie's second name | Fixed: each pattern in `[model]` also applies through the aliases. |
+| An absent site hides a failure from `--best` | Fixed by a stricter rule: an omission that decides must apply to every compared version. Site counts cannot show which site was absent. |
+| A key replacement deletes the best version | Fixed: while a site is revoked, the best versions by the ledgers' means are retained too. |
+| A new large site gets less weight than a smaller one | Open, for one round. Limiting it to the ordinary limit instead would give an inflated count 98% beside three equal sites. |
+| The simulator's wider masked tolerance | Reverted. |
+| The checker excuses any number of holds beside an outlying count | Open. One for each block would have sufficed. |

@@ -92,7 +92,7 @@ The script and the checker were unchanged. Each run took 200 s, on an overloaded
 | 2 | | 83 | **11 steps were lost**, in one block of one site |
 
 With seed 2, a continuous job took a snapshot 20 ms after the operator had returned its modality, and did not know that yet. The snapshot lacked the block, so the merge did not carry
-its later steps. 0.3.0 has this [open bug](../docs/known-issues.md#training-loops) too. [Two fixes failed](bug-steps-after-new-modality.md), so a run with that timing still fails.
+its later steps. 0.3.0 has this [open bug](../docs/known-issues.md) too. [Two fixes failed](bug-steps-after-new-modality.md), so a run with that timing still fails.
 
 ## After the boundary rules
 

@@ -73,6 +73,16 @@ def test_revocation_removes_reports_from_final_means(cluster, clients):
     summary = operator.get_evaluation(second)["auc"]
     assert (summary.mean, summary.site_count) == (pytest.approx(0.8), 3)
     assert operator.find_best_version("auc") == second
+    cluster.close_round()
+    assert operator.get_status().best_versions == (first, second), "the site may enroll again"
+
+
+def test_failure_at_one_site_is_not_ignored_if_another_site_was_absent(cluster, clients):
+    commit_and_evaluate(cluster, clients[:3], rmse=[1, 1, 1])
+    commit_and_evaluate(cluster, clients, rmse=[50, 0.9, 0.9, 0.9])
+
+    with pytest.raises(ConfigurationError, match="best only without them"):
+        cluster.operator.find_best_version("rmse")
 
 
 def test_unit_of_one_site_does_not_select_the_best_version(cluster, clients, caplog):

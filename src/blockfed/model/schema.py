@@ -135,6 +135,7 @@ def build_schema(
     """
     metadata = dict(sorted((file_metadata or {}).items()))
     blocks_by_tensor = _assign_blocks(config, headers, metadata)
+    config = _add_tied_names(config, headers, metadata)
     constant_names = set(
         _match_patterns(config.model.constants, sorted(headers), "model.constants")
     )
@@ -265,14 +266,31 @@ def _resolve_tables(
     return dict(sorted(tables.items())), trained_names
 
 
+def _find_aliases(
+    headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
+) -> dict[str, str]:
+    """For tied tensors, safetensors stores one name and maps the others to it in the metadata."""
+    return {key: name for key, name in metadata.items() if name in headers and key not in headers}
+
+
+def _add_tied_names(
+    config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
+) -> FederationConfig:
+    """Make a pattern in `[model]` that matches any name of a tie apply to the stored tensor."""
+    aliases, model = _find_aliases(headers, metadata), config.model
+    for key, patterns in config.model:
+        if isinstance(patterns, list | tuple):
+            names = {aliases[a] for pattern in patterns for a in fnmatch.filter(aliases, pattern)}
+            if names:
+                model = model.model_copy(update={key: type(patterns)([*patterns, *sorted(names)])})
+    return config.model_copy(update={"model": model})
+
+
 def _assign_blocks(
     config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
 ) -> dict[str, BlockConfig]:
     """Return the block of each tensor, by name."""
-    # For tied tensors, safetensors stores one name and maps the others to it in the metadata.
-    aliases = {
-        key: name for key, name in metadata.items() if name in headers and key not in headers
-    }
+    aliases = _find_aliases(headers, metadata)
     names = sorted([*headers, *aliases])
     blocks_by_tensor: dict[str, BlockConfig] = {}
     for block in config.blocks:

@@ -107,8 +107,7 @@ def _is_ambiguous(series: MetricSeries, number: int, sign: int) -> bool:
     if (mean := (best := series[number]).mean_with_outliers) is None:
         return False
     return any(
-        len(other.outlier_sites) < len(best.outlier_sites)
-        and other.site_count > best.site_count
+        not set(best.outlier_sites).issubset(other.outlier_sites)
         and sign * other.mean > sign * mean
         for other in series.values()
     )

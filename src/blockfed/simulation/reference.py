@@ -21,7 +21,6 @@ SAMPLES_PER_CHUNK = 64
 FLOAT32_ROUNDOFF = 2.0**-24
 # The error of a float32 sum, in roundoffs of the sum of absolute terms. See journal/simulator.md.
 SUM_ROUNDOFF_COUNT = 32
-RESERVED_SITE_COUNT, MAX_RESERVED_CAPACITY = 400, 2**21  # as in the leader's weight capacity
 MIN_CAPACITY_RATIO = 16  # of the mask service's weight capacity to its largest weight limit
 
 Samples = Mapping[int, NDArray[np.float32]]  # one version's checked elements, by chunk index
@@ -148,8 +147,7 @@ class Reference:
 def _compute_ring_unit(workload: Workload) -> float:
     """Return a bound on the unit to which each site rounds its weighted delta."""
     limits = [site.weight_limit for site in build_sites(workload)]
-    reserved_limit = min(RESERVED_SITE_COUNT * max(limits), MAX_RESERVED_CAPACITY)
-    total_limit = max(sum(limits), MIN_CAPACITY_RATIO * max(limits), reserved_limit)
+    total_limit = max(sum(limits), MIN_CAPACITY_RATIO * max(limits))
     return 1.001 * MAX_MASKED_DELTA * 2.0 ** ((total_limit - 1).bit_length() - 30)
 
 

@@ -43,6 +43,7 @@ class EvaluationHistory:
         self._history, self._registry = history, registry
         self._report_indexes: dict[int, _ReportIndex] = {}  # by the ledger's version
         self._summaries: dict[int, tuple[_SummaryInputs, Summaries]] = {}  # by evaluated version
+        self._stored_summaries: dict[int, Summaries] = {}  # as in the ledgers
         self._rollbacks = RollbackIndex()
 
     async def list_reports(self, number: int, latest: VersionRecord) -> list[EvaluationReport]:
@@ -145,13 +146,17 @@ class EvaluationHistory:
         if rollbacks.last_number == number - 1:
             rollbacks = rollbacks.add_version(number, record.manifest.rollback_of, retained_numbers)
         max_count = state.settings.retention.best_versions
-        best_numbers = select_retained_versions(
-            self._select_summaries(record, rollbacks),
-            retained_numbers,
-            state.replace(latest=record.id).apply_retention(time.time()).recent_versions,
-            number,
-            max_count,
+        recent_numbers = (
+            state.replace(latest=record.id).apply_retention(time.time()).recent_versions
         )
+        variants = [self._select_summaries(record, rollbacks)]
+        if self._get_inputs(state).revoked_sites:  # one may enroll again, as for a new key
+            variants.append({n: self._stored_summaries.get(n, s) for n, s in variants[0].items()})
+        best_numbers = set[int]()
+        for summaries in variants:
+            best_numbers |= select_retained_versions(
+                summaries, retained_numbers, recent_numbers, number, max_count
+            )
         if max_count and not is_complete:
             best_numbers.update(state.best_versions)
         last_final = number - MAX_REPORT_DELAY_ROUNDS
@@ -159,6 +164,9 @@ class EvaluationHistory:
             n: entry
             for n, entry in self._summaries.items()
             if n >= last_final or n in retained_numbers
+        }
+        self._stored_summaries = {
+            n: s for n, s in self._stored_summaries.items() if n in self._summaries
         }
         self._report_indexes = {n: i for n, i in self._report_indexes.items() if n > last_final}
         return state.replace(
@@ -190,6 +198,7 @@ class EvaluationHistory:
             return summaries
         reports = [report for report in new_reports if report.version_number == number]
         stored = await self._read_stored_summaries(number, latest)
+        self._stored_summaries[number] = stored or {}
         try:
             if stored is not None:
                 reports = await self.list_reports(number, latest) + reports
