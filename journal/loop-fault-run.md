@@ -109,3 +109,6 @@ that a progress file held. It accepts the open bug only if the pending update la
 In these three histories, the two rules changed the verdicts of exactly those 20 steps.
 
 With that checker, runs of 200 s at a1c71bd had no violation: seeds 2 and 5 in 84 and 80 versions, and seed 72, masked and with `max_local_epochs = 0.15`, in 87.
+
+A review rejected the checker's exemption for steps after a new modality, because no rule of the contract permits that loss.
+It is removed, so a run that loses such steps fails, as seed 5 did.

@@ -194,9 +194,6 @@ class BlockHistory:
         is_pending = previous and previous[-1]["base"] == last["base"]
         if is_pending and previous[-1]["id"] not in self.run.commits:
             return self.explain_refusal(previous[-1], following, times)
-        lacks_block = is_pending and self.modality not in previous[-1]["steps"]
-        if lacks_block and self.has_fault_at_fetch("remove_modality", event):
-            return "a new modality before the next merge (docs/known-issues.md)"
         may_join = is_pending or (previous and any(self.is_saved(step, x) for x in between))
         if not offers and may_join and self.has_joined_offer(sighting, previous[-1]):
             offers = previous[-1:]
