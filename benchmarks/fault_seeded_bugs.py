@@ -37,7 +37,11 @@ BUGS = {
         "P6",
     ),
     "one_vote_commits": Bug(
-        "server/coordinator/votes.py", "len(replicas) // 2 + 1", "1", "fill_majority_disks", "P1"
+        "server/coordinator/rounds/votes.py",
+        "len(replicas) // 2 + 1",
+        "1",
+        "fill_majority_disks",
+        "P1",
     ),
     "leader_answers_unconfirmed": Bug(
         "server/coordinator/context.py",
@@ -47,13 +51,25 @@ BUGS = {
         "P5",
     ),
     "base_counts_twice": Bug(
-        "server/coordinator/round.py", "base <= last_counted_base", "False", "kill_sites", "P3"
+        "server/coordinator/rounds/round.py",
+        "base <= last_counted_base",
+        "False",
+        "kill_sites",
+        "P3",
     ),
     "minimum_is_one": Bug(
-        "server/coordinator/round.py", "if len(block_weights) >= ", "if 9 >= ", "kill_sites", "P4"
+        "server/coordinator/rounds/round.py",
+        "if len(block_weights) >= ",
+        "if 9 >= ",
+        "kill_sites",
+        "P4",
     ),
     "rollback_keeps_old_bases": Bug(
-        "server/coordinator/round.py", "base < state.min_base_version", "False", "roll_back", "P2"
+        "server/coordinator/rounds/round.py",
+        "base < state.min_base_version",
+        "False",
+        "roll_back",
+        "P2",
     ),
 }
 

@@ -30,7 +30,7 @@ from blockfed.testing.history.events import OBSERVER, Accept, Failure, Fetch, Ou
 from blockfed.testing.history.probe import PRIVATE_BLOCK, PRIVATE_MARKER
 from blockfed.testing.record import Recorder, read_events
 from blockfed.torch import join_federation
-from blockfed.torch.held_blocks import KeptBlocks
+from blockfed.torch.loops.held_blocks import KeptBlocks
 
 KILL_PROBABILITY = 0.05
 

@@ -10,7 +10,7 @@ import numpy as np
 
 from benchmarks.link_bare import measure_bare_seconds
 from blockfed import Client
-from blockfed.site.outbox import Outbox
+from blockfed.site.submission.outbox import Outbox
 from blockfed.transport import sockets
 
 TIMEOUT_SECONDS = 600

@@ -22,7 +22,7 @@ from safetensors.torch import save_file
 from blockfed import Client
 from blockfed.codec import kernels
 from blockfed.model.record import compute_digest
-from blockfed.site.outbox import OutboxRecord
+from blockfed.site.submission.outbox import OutboxRecord
 from blockfed.testing import LocalCluster
 
 MODEL_CLASSES = {

@@ -26,7 +26,7 @@ from blockfed.protocol import masks
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.security.envelopes import build_envelope, get_public_key
 from blockfed.testing import LocalCluster
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.runtime import tune_process
 from blockfed.transport.tls import Credentials
 

@@ -16,7 +16,7 @@ from blockfed.protocol.masks import EnvelopeHeader, MaskedSection, SealRequest
 from blockfed.security.envelopes import build_envelope, get_public_key
 from blockfed.server.masks.rules import Roster, Seal, build_seal
 from blockfed.server.masks.seeds import SeedDecryptor
-from blockfed.site.policy import SitePolicy
+from blockfed.site.privacy.policy import SitePolicy
 
 VALUE_COUNT = 100_000
 SECTION = MaskedSection("trunk", TensorKind.PARAMETER, start=0, stop=1, scale=1e-6, weight=1)

@@ -26,9 +26,9 @@ from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.sites import Declaration, MaskingParameters
 from blockfed.security.envelopes import ensure_signing_key, get_public_key
-from blockfed.site.delta import DeltaEncoder
-from blockfed.site.masking import MaskingEncoder, UpdateMask
-from blockfed.site.policy import POLICY_FILE_NAME
+from blockfed.site.privacy.masking import MaskingEncoder, UpdateMask
+from blockfed.site.privacy.policy import POLICY_FILE_NAME
+from blockfed.site.updates.delta import DeltaEncoder
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.transport.runtime import tune_process
 

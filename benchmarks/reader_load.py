@@ -34,10 +34,10 @@ from blockfed.protocol.leases import SET_LEASE, LeaseRequest
 from blockfed.protocol.rounds import GET_ROUND, RoundRequest
 from blockfed.protocol.rpc import Address, Empty
 from blockfed.testing import LocalCluster
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
+from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
 from blockfed.transport.tls import Credentials
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 TIMEOUT_SECONDS = 300
 RETRY_SECONDS = 0.05

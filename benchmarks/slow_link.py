@@ -90,7 +90,7 @@ INTERFACES = {
 def run_site(directory, scale, ports, barrier):
     """`ports` is empty for the site on an unlimited link."""
     logging.basicConfig(format=f"%(asctime)s {directory.name}: %(message)s")
-    logging.getLogger("blockfed.site.precision").setLevel(logging.INFO)
+    logging.getLogger("blockfed.site.updates.precision").setLevel(logging.INFO)
     with Client(directory) as client:
         client.fetch_version()
     barrier.wait()

@@ -35,10 +35,11 @@ from blockfed.model.record import Record
 from blockfed.protocol import rpc
 from blockfed.protocol.rpc import Address, Call, Empty, Peer, Role, Router
 from blockfed.security.authority import CertificateAuthority
-from blockfed.transport import cpu_budget, site_connections
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.connections import cpu_budget
+from blockfed.transport.http import site_connections
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.runtime import tune_process
-from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 
 NODE = "floor"

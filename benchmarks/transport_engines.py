@@ -18,12 +18,12 @@ import numpy as np
 from blockfed.model.record import Record
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Download, Frame, Role, Router, Upload
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.connector import open_stream
-from blockfed.transport.server import serve_router
-from blockfed.transport.session_factory import create_session
+from blockfed.transport.connections.connector import open_stream
+from blockfed.transport.connections.session_factory import create_session
+from blockfed.transport.connections.stream import TlsStream
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.sockets import select_congestion_control
-from blockfed.transport.stream import TlsStream
 from blockfed.transport.tls import get_server_name
 
 REQUEST = struct.Struct("<q")

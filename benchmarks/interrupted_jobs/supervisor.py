@@ -20,7 +20,8 @@ from transformers import Trainer  # noqa: F401, a lazy import
 
 from benchmarks.interrupted_jobs.jobs import LOOPS, PHASE_SECONDS, Job
 from benchmarks.interrupted_jobs.oracle import JOB_STEP_COUNT, SITE_COUNT
-from blockfed.torch import boundary, session
+from blockfed.torch.boundaries import boundary
+from blockfed.torch.loops import session
 
 EXIT_TIMEOUT = 60
 SETUPS = [(loop, strategy) for loop in LOOPS for strategy in ("single", "ddp")]

@@ -29,8 +29,8 @@ from blockfed.demo.generator import FULL_SITE_COUNT
 from blockfed.demo.on_cluster import start_cluster
 from blockfed.demo.schedule import RARE_MODALITY, Schedule
 from blockfed.demo.training import SiteTrainer
-from blockfed.site.budget import BudgetLedger
-from blockfed.site.budget_accountant import compute_epsilon, count_steps
+from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
 from blockfed.torch import join_federation
 from blockfed.torch.dp import PrivateTrainer
 

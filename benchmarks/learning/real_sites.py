@@ -67,7 +67,7 @@ def create_federation(seed, max_local_epochs, **rounds):
 
 def run_sites(federation, directories, create_loop, barrier):
     """Train the sites that have a directory, until the process is killed or one of them fails."""
-    logging.getLogger("blockfed.torch.limits").setLevel(logging.ERROR)
+    logging.getLogger("blockfed.torch.loops.limits").setLevel(logging.ERROR)
     torch.set_num_threads(1)
 
     def run_site(site):

@@ -22,10 +22,10 @@ from torch import distributed, nn
 
 from blockfed import Client
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.merger import Merger
-from blockfed.torch.progress import PROGRESS_FILE_NAME, RECORD_KEY
-from blockfed.torch.quantized import UnchangedArrays
-from blockfed.torch.session import SiteSession
+from blockfed.torch.loops.merger import Merger
+from blockfed.torch.loops.progress import PROGRESS_FILE_NAME, RECORD_KEY
+from blockfed.torch.loops.session import SiteSession
+from blockfed.torch.tensors.quantized import UnchangedArrays
 
 STEP_CAPACITY, SITE_COUNT, RARE_SITE_COUNT = 8000, 6, 4
 MASTER_SITES, DDP_SITES, BFLOAT16_SITES = {1, 3}, {2, 3}, {1, 3, 4}

@@ -15,9 +15,9 @@ from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Declaration
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator import admission
-from blockfed.server.coordinator.placement import place_chunks
-from blockfed.server.coordinator.uploads import PendingUpload
+from blockfed.server.coordinator.updates import admission
+from blockfed.server.coordinator.updates.uploads import PendingUpload
+from blockfed.server.coordinator.workers.placement import place_chunks
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.workload import load_workload
 

@@ -12,9 +12,9 @@ import time
 import torch
 from torch import nn
 
-from blockfed.torch.arrays import compute_checksum
-from blockfed.torch.boundary import Boundary
-from blockfed.torch.checksums import COLUMN_COUNT, ChecksumReader, _split_evenly
+from blockfed.torch.boundaries.boundary import Boundary
+from blockfed.torch.boundaries.checksums import COLUMN_COUNT, ChecksumReader, _split_evenly
+from blockfed.torch.tensors.arrays import compute_checksum
 
 EDITS = {
     "halve": lambda x: x.mul_(0.5),

@@ -13,7 +13,7 @@ import transformers
 from torch import nn
 
 from blockfed.torch import AmbiguousTrainingError
-from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.architectures import OPTIMIZERS
 from tests.torch_adapter.models import observe_round
 

@@ -6,7 +6,7 @@ import time
 import torch
 from torch import distributed
 
-from blockfed.torch.ranks import RankGroup
+from blockfed.torch.parallel.ranks import RankGroup
 
 CALL_COUNT = 1000
 

@@ -14,10 +14,12 @@ from collections import Counter
 from pathlib import Path
 
 from benchmarks import step_overhead
-from blockfed.torch import boundary, checksums, continuous, revert_check, tensor_jumps
-from blockfed.torch.gradients import GradientLog
-from blockfed.torch.schedule_free import OptimizerModes
-from blockfed.torch.termination import Termination
+from blockfed.torch.boundaries import boundary, checksums
+from blockfed.torch.boundaries.termination import Termination
+from blockfed.torch.declarations.gradients import GradientLog
+from blockfed.torch.loops import continuous
+from blockfed.torch.optim.schedule_free import OptimizerModes
+from blockfed.torch.stale_weights import revert_check, tensor_jumps
 
 WIDTH, STEP_COUNT, BATCH_SIZE = 384, 150, 64
 PARTS = [

@@ -7,11 +7,11 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
-from blockfed.site.cancellation import UpdateCancelledError
 from blockfed.site.client import Client, Submission
 from blockfed.site.dry_run import DryRun, UpdatePreview
-from blockfed.site.policy import PolicyError
+from blockfed.site.privacy.policy import PolicyError
 from blockfed.site.rounds import RoundInfo
+from blockfed.site.submission.cancellation import UpdateCancelledError
 
 __all__ = [
     "BlockfedError",

@@ -9,7 +9,7 @@ from blockfed.model.codec import Encoding
 from blockfed.model.config import parse_config
 from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorHeader, build_schema
-from blockfed.site.delta import DeltaEncoder
+from blockfed.site.updates.delta import DeltaEncoder
 from blockfed.storage.chunk_file import ChunkFile
 
 GENERATOR = np.random.default_rng(0)

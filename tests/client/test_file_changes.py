@@ -10,8 +10,8 @@ from blockfed.client.version_file import BASE_VERSION_KEY
 from blockfed.model.config import parse_config
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorHeader, build_schema
-from blockfed.site.block_changes import BlockChange, BlockClassifier
 from blockfed.site.exchange import TrainedFile, read_base_version
+from blockfed.site.updates.block_changes import BlockChange, BlockClassifier
 
 GENERATOR = np.random.default_rng(0)
 BASE = {

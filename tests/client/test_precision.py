@@ -8,9 +8,9 @@ import pytest
 from blockfed.model.codec import Encoding
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rounds import RoundStatus
-from blockfed.site import precision
-from blockfed.site.precision import PrecisionSelector, RateSample, select_precision
 from blockfed.site.rounds import RoundInfo, UploadTimer
+from blockfed.site.updates import precision
+from blockfed.site.updates.precision import PrecisionSelector, RateSample, select_precision
 
 SIZES = {Encoding.FLOAT32: 750_000_000, Encoding.INT8: 284_000_000, Encoding.INT4: 146_000_000}
 SLOW_SAMPLE = RateSample(2_500_000, 2)  # these sizes take 600 s, 227 s and 117 s

@@ -17,9 +17,9 @@ from blockfed.protocol.sites import (
     UploadPlan,
 )
 from blockfed.security.grants import sign_grant
-from blockfed.site.upload import UpdateSender
+from blockfed.site.submission.upload import UpdateSender
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
 
 SILENT, REPLACEMENT, REPLICA = (Address(node=name, host=name, port=1) for name in "abc")
 

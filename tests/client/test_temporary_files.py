@@ -9,7 +9,7 @@ import pytest
 
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Declaration
-from blockfed.site.outbox import Outbox, OutboxRecord
+from blockfed.site.submission.outbox import Outbox, OutboxRecord
 from blockfed.storage.files import stage_file
 
 KILLED_WRITER = """

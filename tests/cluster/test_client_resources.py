@@ -15,7 +15,7 @@ import pytest
 from blockfed import Client, UpdateRefusedError
 from blockfed.client import chunk_io
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from tests.cluster.federation import TIMEOUT, add_noise
 from tests.support import wait_until
 

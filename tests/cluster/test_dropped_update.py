@@ -10,7 +10,7 @@ from safetensors.numpy import save_file
 from blockfed import Client
 from blockfed.errors import BlockfedError
 from blockfed.protocol.sites import POLL_SECONDS
-from blockfed.site.refused_updates import DROPPED_FILE_NAME, record_refused_update
+from blockfed.site.submission.refused_updates import DROPPED_FILE_NAME, record_refused_update
 from blockfed.testing import LocalCluster
 from blockfed.testing.faults.experiment import wait_until
 

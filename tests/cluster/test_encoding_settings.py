@@ -6,7 +6,7 @@ import pytest
 from blockfed import Client
 from blockfed.codec import kernels
 from blockfed.protocol.errors import RequestError
-from blockfed.site.outbox import OutboxRecord
+from blockfed.site.submission.outbox import OutboxRecord
 from blockfed.testing import LocalCluster
 from tests.cluster.federation import TIMEOUT, RawSite, add_noise
 from tests.operations.proxy import Proxy

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed.codec import kernels
-from blockfed.transport.framing import BodyFrameReader
+from blockfed.transport.http.framing import BodyFrameReader
 from tests.cluster.federation import TIMEOUT, Federation
 from tests.cluster.test_encodings import assert_equals_full_download
 from tests.cluster.test_lossless_uploads import COUNTS, train_slightly

@@ -8,7 +8,7 @@ from blockfed.codec import kernels
 from blockfed.model.codec import Encoding
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame
-from blockfed.site.outbox import OutboxRecord
+from blockfed.site.submission.outbox import OutboxRecord
 from tests.cluster.federation import TIMEOUT, Federation, add_noise
 from tests.cluster.test_exited_sites import restart_nodes
 

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.site.outbox import Outbox
+from blockfed.site.submission.outbox import Outbox
 from tests.cluster.federation import TIMEOUT, add_noise
 
 

@@ -5,8 +5,8 @@ import pytest
 from ml_dtypes import bfloat16
 
 from blockfed import Client
-from blockfed.site.changes import ChangeKind, classify_change
-from blockfed.site.rounding import round_base
+from blockfed.site.updates.changes import ChangeKind, classify_change
+from blockfed.site.updates.rounding import round_base
 from blockfed.testing import LocalCluster
 from tests.support import write_init_inputs
 

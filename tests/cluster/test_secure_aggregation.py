@@ -22,9 +22,10 @@ from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_MASKING_PARAMETERS, SUBMIT_UPDATE
 from blockfed.security.envelopes import build_envelope, read_signing_key
-from blockfed.site import diagnosis, masking
-from blockfed.site.delivery import UpdateDelivery
-from blockfed.site.upload import UpdateSender
+from blockfed.site.diagnostics import diagnosis
+from blockfed.site.privacy import masking
+from blockfed.site.submission.delivery import UpdateDelivery
+from blockfed.site.submission.upload import UpdateSender
 from blockfed.testing import LocalCluster
 from blockfed.transport.leader import LeaderClient
 from tests.cluster.federation import TIMEOUT, RawSite, add_noise, assert_is_mean, write_inputs

@@ -11,8 +11,8 @@ import psutil
 import pytest
 
 from blockfed import Client
-from blockfed.site import outbox
-from blockfed.site.diagnosis import Diagnosis
+from blockfed.site.diagnostics.diagnosis import Diagnosis
+from blockfed.site.submission import outbox
 from blockfed.storage.files import stage_file
 from tests.cluster.federation import TIMEOUT, add_noise
 
@@ -50,7 +50,7 @@ def test_check_names_an_unusable_directory(
 ):
     directory = federation.enroll_site(["xray"])
     paths = set(directory.iterdir())
-    monkeypatch.setattr("blockfed.site.diagnosis.MAX_PROBE_SECONDS", 0.01)
+    monkeypatch.setattr("blockfed.site.diagnostics.diagnosis.MAX_PROBE_SECONDS", 0.01)
     monkeypatch.setattr(module, function_name, build_failing_function(error_number))
 
     findings = asyncio.run(Diagnosis(directory).run_checks())
@@ -64,7 +64,7 @@ def test_check_names_an_unusable_directory(
 def test_check_names_an_invalid_policy(federation, monkeypatch):
     directory = federation.enroll_site(["xray"])
     (directory / "policy.toml").write_text("allowed_lookup_table = []")
-    monkeypatch.setattr("blockfed.site.diagnosis.MAX_PROBE_SECONDS", 0.01)
+    monkeypatch.setattr("blockfed.site.diagnostics.diagnosis.MAX_PROBE_SECONDS", 0.01)
 
     findings = asyncio.run(Diagnosis(directory).run_checks())
 

@@ -7,10 +7,10 @@ import pytest
 from blockfed import Client
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.persistence import PERSIST_CHUNKS
-from blockfed.site import persistence
-from blockfed.site import upload as upload_module
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.stream import ConnectionLostError
+from blockfed.site.submission import persistence
+from blockfed.site.submission import upload as upload_module
+from blockfed.transport.connections.stream import ConnectionLostError
+from blockfed.transport.http.client import HttpNetwork
 from tests.cluster.federation import TIMEOUT, add_noise
 
 

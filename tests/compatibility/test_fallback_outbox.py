@@ -15,8 +15,8 @@ from blockfed import Client
 from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.mask_administration import MaskSite
-from blockfed.site.delivery import UpdateDelivery
-from blockfed.site.outbox import Outbox
+from blockfed.site.submission.delivery import UpdateDelivery
+from blockfed.site.submission.outbox import Outbox
 from blockfed.testing import LocalCluster
 from tests.compatibility.previous_release import write_previous_release
 from tests.compatibility.programs import TIMEOUT

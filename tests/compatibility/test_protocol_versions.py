@@ -13,8 +13,8 @@ from blockfed.protocol.errors import ErrorCode
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import UpdateState, UpdateStatus
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
-from blockfed.transport.framing import decode_error, decode_message
-from blockfed.transport.versioning import check_caller_version, check_server_version
+from blockfed.transport.http.framing import decode_error, decode_message
+from blockfed.transport.http.versioning import check_caller_version, check_server_version
 from tests.support import build_command
 
 SITE = Peer(Role.SITE, "st-anne", "credential")

@@ -15,7 +15,7 @@ from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
-from blockfed.torch.storage import PrivateStore
+from blockfed.torch.tensors.storage import PrivateStore
 
 TIMEOUT = 120
 # The stored steps of 1, 2 and 4 under Nesterov momentum 0.5, summed.

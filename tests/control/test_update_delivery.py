@@ -24,11 +24,11 @@ from blockfed import (
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.evaluation import REPORT_EVALUATION
 from blockfed.protocol.sites import GET_PROFILE, SUBMIT_UPDATE
-from blockfed.site import outbox
-from blockfed.site.masked_update_ids import assign_update_id
-from blockfed.site.policy import DEFAULT_POLICY
+from blockfed.site.privacy.masked_update_ids import assign_update_id
+from blockfed.site.privacy.policy import DEFAULT_POLICY
+from blockfed.site.submission import outbox
 from blockfed.storage.chunk_file import ChunkFile
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from tests.control.harness import TIMEOUT_SECONDS as TIMEOUT
 from tests.control.harness import create_cluster
 from tests.control.test_model_changes import write_extension

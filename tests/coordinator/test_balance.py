@@ -1,7 +1,7 @@
 import pytest
 
-from blockfed.server.coordinator.balance import Balancer
-from blockfed.server.coordinator.placement import place_chunks
+from blockfed.server.coordinator.workers.balance import Balancer
+from blockfed.server.coordinator.workers.placement import place_chunks
 from tests.coordinator.test_placement import CHUNK_COUNTS, SITE_COUNTS, build_layout, build_workers
 
 LAYOUT = build_layout(CHUNK_COUNTS)

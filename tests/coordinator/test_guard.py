@@ -12,10 +12,10 @@ from blockfed.model.schema import Schema
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Refusal, SequenceId
-from blockfed.server.coordinator.guard import Guard
-from blockfed.server.coordinator.round import OpenRound
-from blockfed.server.coordinator.seal import seal_round
-from blockfed.server.coordinator.state import BatchRecord
+from blockfed.server.coordinator.rounds.round import OpenRound
+from blockfed.server.coordinator.rounds.seal import seal_round
+from blockfed.server.coordinator.state.records import BatchRecord
+from blockfed.server.coordinator.updates.guard import OutlierFilter
 
 BLOCK = BlockConfig(name="encoder", tensors=("*",), modalities=("xray",))
 LAYOUT = Layout(Schema(chunk_bytes=4096, blocks=(BLOCK,), tensors={}))
@@ -153,7 +153,7 @@ def test_norm_holds_a_block_above_300_medians_of_its_round(quantity, ratio, expe
 def test_site_that_holds_one_block_also_holds_its_others_above_100_medians(norm, expected):
     norms = {"first": norm, "second": 101, "third": 100}
     blocks = [BlockConfig(name=name, tensors=(name,)) for name in norms]
-    guard = Guard(Layout(Schema(chunk_bytes=4096, blocks=blocks, tensors={})), Ledger())
+    guard = OutlierFilter(Layout(Schema(chunk_bytes=4096, blocks=blocks, tensors={})), Ledger())
     ones = dict.fromkeys(norms, 1)
     updates = {
         site: create_update(site).replace(example_counts=ones, norms=values, buffer_norms={})
@@ -166,7 +166,10 @@ def test_site_that_holds_one_block_also_holds_its_others_above_100_medians(norm,
 
 
 def test_changed_settings_apply_to_the_next_verdict():
-    guard, update = Guard(LAYOUT, run_round(create_updates(3))[1]), create_update("a", norm=90)
+    guard, update = (
+        OutlierFilter(LAYOUT, run_round(create_updates(3))[1]),
+        create_update("a", norm=90),
+    )
 
     assert guard.judge_update(update, Settings()) == update
     strict_settings = Settings(rounds=RoundConfig(max_norm_ratio=10))
@@ -217,7 +220,7 @@ def test_count_below_90_percent_has_its_full_weight_beside_zero_deltas(small_nor
 def test_refusal_does_not_depend_on_the_values_of_other_sites(fields):
     def get_refusal(value):
         updates = create_updates(3, count=value, norm=value, buffer_norm=value)
-        guard = Guard(LAYOUT, run_round(updates)[1])
+        guard = OutlierFilter(LAYOUT, run_round(updates)[1])
         return guard.judge_update(create_update("faulty", **fields), Settings()).detail
 
     assert get_refusal(137) == get_refusal(211)

@@ -9,9 +9,9 @@ import pytest
 from blockfed.model.ledger import AcceptedUpdate, BlockHealth, Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.operators import LostWorker
-from blockfed.server.coordinator import observations
-from blockfed.server.coordinator.observations import ObservationTable
-from blockfed.server.coordinator.state import OBSERVATION_PREFIX
+from blockfed.server.coordinator.state import observations
+from blockfed.server.coordinator.state.observations import ObservationTable
+from blockfed.server.coordinator.state.records import OBSERVATION_PREFIX
 from blockfed.server.metadata.leadership import (
     LEADER_KEY,
     LeaderRecord,

@@ -5,7 +5,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.placement import place_chunks
+from blockfed.server.coordinator.workers.placement import place_chunks
 
 CHUNK_COUNTS = {"report": 420, "xray": 328, "mri": 381, "pathology": 763}
 SITE_COUNTS = {"report": 400, "xray": 300, "mri": 60, "pathology": 14}

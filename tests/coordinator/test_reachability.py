@@ -7,7 +7,7 @@ import pytest
 
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.rpc import Address
-from blockfed.server.coordinator.reachability import Reachability
+from blockfed.server.coordinator.recovery.reachability import Reachability
 from blockfed.server.metadata.leadership import LeadershipLostError
 from tests.deterministic.test_regressions import run_scenario
 

@@ -2,8 +2,8 @@ import pytest
 
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.sites import build_refusal
-from blockfed.server.coordinator.refusals import STORED_REFUSAL_THRESHOLD, RefusalTable
-from blockfed.server.coordinator.state import RefusalRecord
+from blockfed.server.coordinator.state.records import RefusalRecord
+from blockfed.server.coordinator.state.refusals import STORED_REFUSAL_THRESHOLD, RefusalTable
 
 REFUSAL = build_refusal(RefusalReason.SCHEMA_MISMATCH, "")
 

@@ -5,14 +5,14 @@ from unittest import mock
 import pytest
 
 from blockfed.model.config import Settings
-from blockfed.server.coordinator import batch
-from blockfed.server.coordinator.acceptances import Acceptance
-from blockfed.server.coordinator.guard import Guard
+from blockfed.server.coordinator.state.acceptances import Acceptance
+from blockfed.server.coordinator.updates import batch
+from blockfed.server.coordinator.updates.guard import OutlierFilter
 from tests.coordinator.test_guard import BLOCK, LAYOUT, create_update, create_updates, run_round
 
 
 def create_guard(**fields):
-    return Guard(LAYOUT, run_round(create_updates(3, **fields))[1])
+    return OutlierFilter(LAYOUT, run_round(create_updates(3, **fields))[1])
 
 
 def create_acceptance(update):

@@ -8,8 +8,8 @@ from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.rpc import Address
-from blockfed.server.coordinator.optimizer_resets import RESET_ARGUMENT
-from blockfed.server.coordinator.restore import build_successor, load_restore_point
+from blockfed.server.coordinator.recovery.restore import build_successor, load_restore_point
+from blockfed.server.coordinator.rounds.optimizer_resets import RESET_ARGUMENT
 from blockfed.server.metadata.leadership import LeadershipLostError
 
 

@@ -21,13 +21,13 @@ from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, build_refusal
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
-from blockfed.server.coordinator.acceptances import Acceptance
 from blockfed.server.coordinator.api.certificates import _replace_key
-from blockfed.server.coordinator.placement import Placement
-from blockfed.server.coordinator.round import OpenRound
-from blockfed.server.coordinator.state import REFUSAL_PREFIX, BatchRecord, ClusterState
-from blockfed.server.coordinator.state_store import StateStore
-from blockfed.server.coordinator.uploads import PendingUpload, limit_batch
+from blockfed.server.coordinator.rounds.round import OpenRound
+from blockfed.server.coordinator.state.acceptances import Acceptance
+from blockfed.server.coordinator.state.records import REFUSAL_PREFIX, BatchRecord, ClusterState
+from blockfed.server.coordinator.state.state_store import StateStore
+from blockfed.server.coordinator.updates.uploads import PendingUpload, limit_batch
+from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.metadata.messages import build_transaction_request
 from tests.coordinator.test_guard import LAYOUT, create_sites
 
@@ -151,7 +151,7 @@ def test_largest_acceptances_fit_their_transactions_and_have_checksums_from_leve
             update = batch.updates[0].replace(norms=norms, buffer_norms=norms)
             batch = batch.replace(updates=(update,), checksums={upload.site: 2**64 - 1})
             await state_store.record_batch(batch, {}, lambda: True)
-        await state_store.reset_round({})
+        await state_store.discard_accumulators({})
 
     asyncio.run(scenario())
 
@@ -173,7 +173,7 @@ def test_round_with_many_sites_is_voided_and_its_refusals_are_pruned_by_one_comm
     state_store.round.append_batch(build_batch(state_store, uploads))
 
     async def scenario():
-        await state_store.reset_round({upload.site: REFUSAL for upload in uploads[:350]})
+        await state_store.discard_accumulators({upload.site: REFUSAL for upload in uploads[:350]})
         await state_store.commit_version(PARENT, {})
         assert leadership.count_refusals() == len(state_store.refusals.records) == 350
 
@@ -229,7 +229,9 @@ def test_round_of_the_most_sites_is_voided_after_their_renewals(key_count):
     state_store.state = add_replaced_keys(state_store.state, key_count, int(time.time()))
     state_store.round.append_batch(build_batch(state_store, uploads))
 
-    asyncio.run(state_store.reset_round({upload.site: REFUSAL for upload in uploads[:100]}))
+    asyncio.run(
+        state_store.discard_accumulators({upload.site: REFUSAL for upload in uploads[:100]})
+    )
 
     assert len(state_store.state.voided_sites) >= (1000 if key_count else MAX_SITE_COUNT - 100)
 

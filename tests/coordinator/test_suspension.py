@@ -7,8 +7,8 @@ import pytest
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.workers import Command, Fold, WorkerInfo, WorkerReport
-from blockfed.server.coordinator.stragglers import StragglerDetector
-from blockfed.server.coordinator.workers import WorkerPool
+from blockfed.server.coordinator.workers.pool import WorkerPool
+from blockfed.server.coordinator.workers.stragglers import StragglerDetector
 from tests.virtual_time import run_in_virtual_time
 
 

@@ -23,7 +23,7 @@ from blockfed.server.masks.service import MaskService
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.server.replica.service import Replica
 from blockfed.server.worker.service import Worker
-from blockfed.site.policy import POLICY_FILE_NAME
+from blockfed.site.privacy.policy import POLICY_FILE_NAME
 from blockfed.testing.history.probe import MASKING_CONFIG
 from tests.deterministic.disk import Disk
 from tests.deterministic.loop import ProcessLoop

@@ -15,14 +15,15 @@ from blockfed.client.fetch import VersionUnavailableError
 from blockfed.concurrency import run_all
 from blockfed.protocol import workers
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
-from blockfed.server.coordinator import early_vote, uploads
-from blockfed.server.coordinator.state import BATCH_PREFIX
+from blockfed.server.coordinator.rounds import prefetch as early_vote
+from blockfed.server.coordinator.state.records import BATCH_PREFIX
+from blockfed.server.coordinator.updates import uploads
 from blockfed.server.replica import history
 from blockfed.server.worker import shard
-from blockfed.site.precision import PrecisionSelector
+from blockfed.site.updates.precision import PrecisionSelector
 from blockfed.testing.history import events
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.work_queue import WorkStealer
+from blockfed.transport.links.work_queue import WorkStealer
 from tests.deterministic import faults, schedule
 from tests.deterministic.config import draw_config
 

@@ -8,8 +8,8 @@ import numpy as np
 from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.workers import RECONCILE
-from blockfed.server.coordinator.persisted import PersistedUpdate
-from blockfed.server.coordinator.state import (
+from blockfed.server.coordinator.persistence.persisted import PersistedUpdate
+from blockfed.server.coordinator.state.records import (
     BATCH_PREFIX,
     PERSISTED_PREFIX,
     STATE_KEY,
@@ -40,7 +40,7 @@ class Auditor:
         self._candidates = {}  # by digest
         self._persisted_updates = {}  # in the store, by key
         self._once_frozen_blocks = set()
-        self._heads = {}  # of the batches in the store
+        self._last_batch_ids = {}  # of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
@@ -155,7 +155,7 @@ class Auditor:
     def _check_accumulators(self, node):
         """A running worker never deletes an accumulator that the store names as a head."""
         worker_id = node.service.info.worker_id
-        chunk_indexes = set(node.service._accumulators.list_chunks(self._heads))
+        chunk_indexes = set(node.service._accumulators.list_chunks(self._last_batch_ids))
         if deleted := self._head_chunks.get(worker_id, set()) - chunk_indexes:
             self._fail(node.name, f"deleted the head accumulators of chunks {sorted(deleted)}")
         self._head_chunks[worker_id] = chunk_indexes
@@ -195,16 +195,16 @@ class Auditor:
             if is_discard and not self.is_void_justified:
                 self._fail("store", "sealed accumulators were lost with the failure of one node")
         if transaction.deleted_prefixes or any(BATCH_PREFIX in key for key in transaction.puts):
-            self._read_heads()
+            self._read_last_batch_ids()
 
-    def _read_heads(self):
-        self._heads = {}
+    def _read_last_batch_ids(self):
+        self._last_batch_ids = {}
         for value in self._cluster.consensus.read_prefix(BATCH_PREFIX).values():
             batch = BatchRecord.decode(value)
             if batch.discards_accumulators:
-                self._heads = {}
+                self._last_batch_ids = {}
             for update in batch.updates:
-                self._heads |= dict.fromkeys(update.example_counts, batch.batch_id)
+                self._last_batch_ids |= dict.fromkeys(update.example_counts, batch.batch_id)
         self._head_chunks = {}
         for node in self._cluster.workers:
             if node.service:

@@ -87,7 +87,7 @@ async def _report_timeout_as_success(original, store, transaction):
 
 
 async def _apply_reconcile_out_of_order(original, worker, peer, command):
-    worker._accumulators.remove_obsolete(command.replace(stamp=SequenceId(2**31, 0)))
+    worker._accumulators.remove_obsolete(command.replace(sequence_id=SequenceId(2**31, 0)))
     return await original(worker, peer, command)
 
 
@@ -120,12 +120,12 @@ def _ignore_rollback_when_checking(original, open_round, state, *arguments):
 
 
 TRANSACT = "tests.deterministic.store.SimulatedStore.transact"
-CHECK_DECLARATION = "blockfed.server.coordinator.round.OpenRound.check_declaration"
+CHECK_DECLARATION = "blockfed.server.coordinator.rounds.round.OpenRound.check_declaration"
 
 MUTATIONS = {
     "1_missing_parent_reads_as_empty": Mutation(
         {
-            "blockfed.server.coordinator.assignment._locate_accumulators": (
+            "blockfed.server.coordinator.workers.assignment._locate_accumulators": (
                 _ignore_lost_accumulators
             ),
             "blockfed.server.worker.accumulators.Accumulators.get_sum": _read_missing_as_zero,
@@ -158,7 +158,7 @@ MUTATIONS = {
         ("duplication", "delay"),
     ),
     "4_commit_ignores_incarnations": Mutation(
-        {"blockfed.server.coordinator.state_store.encode_votes": _return_constant({})},
+        {"blockfed.server.coordinator.state.state_store.encode_votes": _return_constant({})},
         "P1",
         ("replace_disk", "full_replica"),
         (replicas.VOTE.path,),
@@ -178,10 +178,14 @@ MUTATIONS = {
         {CHECK_DECLARATION: _allow_duplicates}, "P3", ("twin_site",)
     ),
     "6_retry_is_validated_again": Mutation(
-        {"blockfed.server.coordinator.state_store.find_outcome": _ignore_older_outcomes}, "P7"
+        {"blockfed.server.coordinator.state.state_store.find_outcome": _ignore_older_outcomes}, "P7"
     ),
     "6_accepted_is_treated_as_final": Mutation(
-        {"blockfed.site.upload.UpdateSender.wait_until_accepted": _never_resend_after_acceptance},
+        {
+            "blockfed.site.submission.upload.UpdateSender.wait_until_accepted": (
+                _never_resend_after_acceptance
+            )
+        },
         "liveness",
         ("cut_all_power",),
         (workers.FINALIZE.path,),
@@ -211,11 +215,16 @@ REVALIDATION_MUTATIONS = {
     for name, target, value, reason in [
         (
             "permissions",
-            "coordinator.state_store.StateStore.find_acceptance",
+            "coordinator.state.state_store.StateStore.find_acceptance",
             None,
             "not_permitted",
         ),
-        ("guard", "coordinator.acceptances.Acceptance.matches_content", False, "max_.*_ratio"),
+        (
+            "guard",
+            "coordinator.state.acceptances.Acceptance.matches_content",
+            False,
+            "max_.*_ratio",
+        ),
         ("weight_limit", "masks.previous_limits.PreviousLimits.get_limit", 0, "invalid_envelope"),
     ]
 }

@@ -14,7 +14,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutErro
 from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload
 from blockfed.protocol.sites import STAGE_CHUNKS, Grant
 from blockfed.testing.history.probe import PRIVATE_MARKER
-from blockfed.transport.server import STALL_TIMEOUT_SECONDS
+from blockfed.transport.http.server import STALL_TIMEOUT_SECONDS
 
 END_OF_FRAMES = b""
 CONTINUE = b"100"  # as over HTTP, an upload sends no frame before this interim reply

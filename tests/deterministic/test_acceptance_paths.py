@@ -8,7 +8,7 @@ import pytest
 
 from blockfed.protocol import control, persistence, sites
 from blockfed.security.grants import sign_grant
-from blockfed.server.coordinator import replay
+from blockfed.server.coordinator.persistence import replay
 from tests.deterministic.test_accepted_updates import change_site, close_round, void_round
 from tests.deterministic.test_operator_commands import run_until_checked
 from tests.deterministic.test_persistence import accept_all_sites, get_context, set_paused

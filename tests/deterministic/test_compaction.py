@@ -7,8 +7,8 @@ from blockfed.protocol import control
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
 from blockfed.protocol.workers import COMPACT
-from blockfed.server.coordinator import uploads
-from blockfed.server.coordinator.workers import WorkerPool
+from blockfed.server.coordinator.updates import uploads
+from blockfed.server.coordinator.workers.pool import WorkerPool
 from blockfed.server.worker.staging import Staging
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from blockfed.server.coordinator import copies
+from blockfed.server.coordinator.persistence import copies
 from tests.deterministic.test_partial_faults import assert_sites_persist
 from tests.deterministic.test_persistence import accept_all_sites, get_context, set_paused
 from tests.deterministic.test_regressions import run_scenario

@@ -20,9 +20,9 @@ from blockfed.protocol import (
 )
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
-from blockfed.server.coordinator import schedule
-from blockfed.server.coordinator.masking_hints import MaskingHints
-from blockfed.server.coordinator.state_store import StateStore
+from blockfed.server.coordinator.masking.masking_hints import MaskingHints
+from blockfed.server.coordinator.rounds import schedule
+from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.masks.rules import Seal
 from blockfed.server.masks.store import SEAL_KEY
 from tests.deterministic.masked import SEAL_STEPS, MaskAuditor, run_masked_schedule

@@ -8,7 +8,7 @@ import pytest
 
 from blockfed.model.config import EncodingConfig
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
-from blockfed.site.precision import PrecisionSelector
+from blockfed.site.updates.precision import PrecisionSelector
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic.config import draw_config
 from tests.deterministic.schedule import FAULT_SECONDS, run_schedule

@@ -10,7 +10,7 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import POLL_SECONDS, STAGE_CHUNKS, SubmitRequest, UpdateState
 from blockfed.server.coordinator.api import persistence
 from blockfed.server.coordinator.api.updates import _advance_upload
-from blockfed.server.coordinator.uploads import PendingUpload
+from blockfed.server.coordinator.updates.uploads import PendingUpload
 from tests.deterministic import cluster
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_masked_rounds import SITES, get_hold_reasons

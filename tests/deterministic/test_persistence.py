@@ -8,11 +8,12 @@ import math
 import pytest
 
 from blockfed.protocol import control, membership, persistence, rounds, sites, workers
-from blockfed.server.coordinator import persisted, service
+from blockfed.server.coordinator import service
 from blockfed.server.coordinator.api import persistence as handler
 from blockfed.server.coordinator.api import versions
+from blockfed.server.coordinator.persistence import persisted
 from blockfed.server.worker.persistence import PersistedChunks
-from blockfed.site.persistence import OUTAGE_TIMEOUT_SECONDS
+from blockfed.site.submission.persistence import OUTAGE_TIMEOUT_SECONDS
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
 from tests.deterministic.test_regressions import (

@@ -65,7 +65,7 @@ def test_request_during_a_fold_does_not_discard_it(request_kind):
         assert context.open_batch_id == batch_id
         while context.open_batch_id == batch_id:
             await asyncio.sleep(0.001)
-        assert batch_id in open_round.heads.values()
+        assert batch_id in open_round.last_batch_ids.values()
 
     run_until_checked(scenario)
 

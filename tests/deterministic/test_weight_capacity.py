@@ -9,8 +9,8 @@ from blockfed.protocol import control, operators, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator import service
-from blockfed.server.coordinator.state import WEIGHT_CAPACITY_KEY
-from blockfed.server.coordinator.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.masking.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.state.records import WEIGHT_CAPACITY_KEY
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_masked_rounds import (
     LARGE_SITE,

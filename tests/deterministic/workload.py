@@ -23,8 +23,8 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     VersionRequest,
 )
-from blockfed.site.delta import DeltaEncoder
 from blockfed.site.site import Site
+from blockfed.site.updates.delta import DeltaEncoder
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 from blockfed.transport.leader import LeaderClient

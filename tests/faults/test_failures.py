@@ -10,7 +10,7 @@ import pytest
 from blockfed.protocol.sites import GET_VERSION, VersionRequest
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.experiment import wait_until
-from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
 from tests.faults.harness import start_scenario
 
 

@@ -35,7 +35,7 @@ def test_scan_finds_a_staged_update_unless_it_is_masked(tmp_path, monkeypatch, i
         return Completion(**fields)
 
     with start_scenario(tmp_path, plan, options) as scenario:
-        monkeypatch.setattr("blockfed.site.upload.Completion", scan_and_build_completion)
+        monkeypatch.setattr("blockfed.site.submission.upload.Completion", scan_and_build_completion)
         scenario.submit_updates(scenario.sites[:1])
 
     assert results[-1] == ([] if is_masked else ["worker-0"])

@@ -68,7 +68,7 @@ def test_other_members_count_beside_a_wrong_mask(tmp_path, monkeypatch):
     with create_cluster(tmp_path) as cluster:
         for index in range(4):
             if index == 3:
-                monkeypatch.setattr("blockfed.site.masking.mask_values", mask_wrongly)
+                monkeypatch.setattr("blockfed.site.privacy.masking.mask_values", mask_wrongly)
             with Client(cluster.enroll_site(f"site-{index}")) as client:
                 base = client.fetch_version(timeout=TIMEOUT)
                 tensors = {"weight": np.full(100, 0.01, np.float32)}

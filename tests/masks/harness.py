@@ -16,7 +16,7 @@ from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.masks import EnvelopeHeader, MaskedSection
 from blockfed.security.envelopes import build_envelope, get_public_key
 from blockfed.testing import LocalCluster
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 from tests.support import write_init_inputs
 

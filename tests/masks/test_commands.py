@@ -16,9 +16,9 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority
 from blockfed.server.cluster.process import NodeProcess
-from blockfed.site.egress_log import read_log
-from blockfed.site.mask_setup import set_up_masking
-from blockfed.site.policy import PolicyError, read_policy
+from blockfed.site.privacy.egress_log import read_log
+from blockfed.site.privacy.mask_setup import set_up_masking
+from blockfed.site.privacy.policy import PolicyError, read_policy
 from blockfed.testing.ports import HOST, PortReservations
 from tests.masks.harness import CONFIG, TIMEOUT, write_inputs
 from tests.support import run_blockfed, wait_until

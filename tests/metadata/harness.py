@@ -15,8 +15,8 @@ from blockfed.server.metadata.gateway import EtcdGateway, create_session
 from blockfed.server.metadata.member import MemberSpec, MemberSupervisor
 from blockfed.server.metadata.store import StoreUnavailableError, Transaction
 from blockfed.testing.ports import HOST, PortReservations
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.server import serve_router
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.tls import Credentials
 from tests.support import wait_until_async
 

@@ -4,7 +4,7 @@ from unittest import mock
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.server.metadata import peers
 from blockfed.server.metadata.identity import DiskIdentity
-from blockfed.server.metadata.messages import Member
+from blockfed.server.metadata.messages import EtcdMember
 from blockfed.server.metadata.peers import AdmissionRequest, MemberSpec, PeerGroup
 
 
@@ -21,7 +21,7 @@ def test_learner_that_blocks_another_rejoin_is_removed_after_a_growing_timeout()
     group.absent_names, group.identity_file = set(), mock.Mock(identity=DiskIdentity())
 
     def is_learner_removed(member_id, now):
-        learner = Member(ID=member_id, peerURLs=[specs[1].peer_url], isLearner=True)
+        learner = EtcdMember(ID=member_id, peerURLs=[specs[1].peer_url], isLearner=True)
         group.gateway = gateway = mock.AsyncMock()
         gateway.list_members.return_value, gateway.add_learner.return_value = [learner], []
         request = AdmissionRequest(peer_url=specs[2].peer_url)

@@ -7,7 +7,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.lookup_tables import METADATA_KEY
 from blockfed.model.schema import TensorHeader, TensorKind, build_schema
 from blockfed.model.thresholds import compute_thresholds
-from blockfed.site.counts import compute_block_counts
+from blockfed.site.updates.counts import compute_block_counts
 
 HEADER = TensorHeader(dtype="F32", shape=(200,))
 TRUNK = {"name": "trunk", "tensors": ["trunk.*"]}

@@ -27,9 +27,9 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Call, Download, Empty, Frame, Peer, Role, Router, Upload
 from blockfed.security.authority import encode_public_key, generate_private_key
 from blockfed.server.coordinator.api.certificates import _parse_public_key
-from blockfed.transport.framing import decode_message
-from blockfed.transport.request_handler import RequestHandler
-from blockfed.transport.versioning import VERSION_QUERY
+from blockfed.transport.http.framing import decode_message
+from blockfed.transport.http.request_handler import RequestHandler
+from blockfed.transport.http.versioning import VERSION_QUERY
 
 MESSAGE_TYPES = (
     *(sites.SubmitRequest, sites.VersionRequest, sites.ChunkRequest, sites.Grant),

@@ -20,8 +20,8 @@ from blockfed.protocol.rpc import Endpoint, Frame, GetEndpoint, Peer, Role
 from blockfed.protocol.sites import LIST_STAGED_CHUNKS, STAGE_CHUNKS, SUBMIT_UPDATE, SubmitRequest
 from blockfed.security.authority import CertificateAuthority
 from blockfed.server.metadata import peers
+from blockfed.transport.http.versioning import VERSION_QUERY
 from blockfed.transport.tls import Credentials
-from blockfed.transport.versioning import VERSION_QUERY
 from tests.operations.harness import (
     build_declaration,
     capture_error,

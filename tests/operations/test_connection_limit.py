@@ -12,8 +12,8 @@ import pytest
 from blockfed import Client
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.site import client as client_module
-from blockfed.site.diagnosis import Diagnosis
-from blockfed.transport import pool
+from blockfed.site.diagnostics.diagnosis import Diagnosis
+from blockfed.transport.http import pool
 from tests.operations.harness import start_cluster, submit_delta
 from tests.operations.proxy import Proxy, Tunnel
 

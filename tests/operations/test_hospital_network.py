@@ -22,12 +22,12 @@ from blockfed.protocol.rpc import Peer, Role, Router
 from blockfed.security import authority
 from blockfed.security.authority import CertificateAuthority
 from blockfed.server.replica.enrollment import add_enrollment_routes
-from blockfed.site import diagnosis
+from blockfed.site.diagnostics import diagnosis
 from blockfed.site.enrollment import enroll_site
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.ports import PortReservations
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.server import serve_router
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.tls import Credentials
 from tests.operations.haproxy import run_haproxy
 from tests.operations.harness import run_command, start_cluster, submit_delta

@@ -12,10 +12,10 @@ from blockfed import BlockfedError, Client
 from blockfed.protocol.errors import RequestError
 from blockfed.security import renewal
 from blockfed.server.cluster.restore import restore_backup
-from blockfed.server.coordinator.state import SECONDS_PER_DAY, ClusterState
+from blockfed.server.coordinator.state.records import SECONDS_PER_DAY, ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import run_command, start_cluster, submit_delta

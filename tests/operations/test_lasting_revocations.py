@@ -18,7 +18,7 @@ from blockfed.protocol.membership import (
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
 from blockfed.server.worker.attestation import read_worker_attestation
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import capture_error, run_command, start_cluster, submit_delta
 from tests.support import wait_until

@@ -21,10 +21,10 @@ from blockfed.security.renewal import RENEWAL_MARGIN, get_seconds_to_renewal, re
 from blockfed.server.cluster.expansion import reissue_node
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.server.deployment.nodes import ReplicaConfig
-from blockfed.site.tls_diagnostics import fetch_certificate
+from blockfed.site.diagnostics.tls_diagnostics import fetch_certificate
 from blockfed.storage.records import read_record
 from blockfed.testing.ports import PortReservations
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
 from tests.control.harness import create_cluster as create_control_cluster

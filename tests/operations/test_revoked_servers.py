@@ -10,9 +10,9 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Router
 from blockfed.protocol.sites import GET_VERSION, LIST_STAGED_CHUNKS, VersionRequest
 from blockfed.protocol.workers import RECONCILE, REGISTER_WORKER, WorkerInfo
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import (
     build_declaration,

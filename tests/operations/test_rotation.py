@@ -29,11 +29,11 @@ from blockfed.protocol.rpc import Address, Empty, Peer, Role
 from blockfed.security import renewal
 from blockfed.security.authority import CertificateAuthority
 from blockfed.security.trust import read_generation, read_trusted_pems, store_authorities
-from blockfed.site.diagnosis import Diagnosis
+from blockfed.site.diagnostics.diagnosis import Diagnosis
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
 from blockfed.testing.ports import PortReservations
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.tls import Credentials
 from tests.cluster.federation import add_noise, write_inputs

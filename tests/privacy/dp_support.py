@@ -4,8 +4,8 @@ import tomli_w
 import torch
 from torch import nn
 
-from blockfed.site.budget import BudgetLedger
-from blockfed.site.budget_accountant import count_steps
+from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.privacy.budget_accountant import count_steps
 from blockfed.torch.dp import PrivateTrainer
 
 EPSILON, DELTA, SAMPLE_RATE, PLANNED_STEP_COUNT = 2, 1e-5, 0.25, 12

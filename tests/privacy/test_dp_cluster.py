@@ -23,13 +23,13 @@ from blockfed.cli.budget import show_budget
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.protocol.errors import RequestError, UpdateRefusedError
-from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
-from blockfed.site.budget_key import KEY_FILE_NAME, BudgetKey
-from blockfed.site.egress_log import read_log
-from blockfed.site.policy import PolicyError
+from blockfed.site.privacy.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
+from blockfed.site.privacy.budget_key import KEY_FILE_NAME, BudgetKey
+from blockfed.site.privacy.egress_log import read_log
+from blockfed.site.privacy.policy import PolicyError
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, preview_update, write_initial_model
-from blockfed.torch.private_saver import PrivateSaver
+from blockfed.torch.boundaries.private_saver import PrivateSaver
 from blockfed.transport.leader import LeaderClient
 from tests.privacy.dp_support import (
     EXAMPLE_COUNTS,
@@ -270,9 +270,9 @@ def test_jobs_with_equal_seeds_send_different_noise(cluster, directory):
     [
         ("os.replace", 2, 0, []),
         ("blockfed.torch.dp.sample_indexes", 3, 0, []),
-        ("blockfed.site.budget.BudgetLedger.record_update", 3, 3, []),
-        ("blockfed.site.egress.append_record", 3, 3, []),
-        ("blockfed.site.upload.UpdateSender.wait_until_committed", 3, 3, [3]),
+        ("blockfed.site.privacy.budget.BudgetLedger.record_update", 3, 3, []),
+        ("blockfed.site.privacy.egress.append_record", 3, 3, []),
+        ("blockfed.site.submission.upload.UpdateSender.wait_until_committed", 3, 3, [3]),
     ],
 )
 def test_ledger_covers_the_steps_of_a_killed_job(

@@ -19,12 +19,12 @@ from torch.testing import assert_close
 from blockfed.cli.budget import show_budget
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.budget import PAGE_JOB_COUNT, Charge, Charges, Mechanism
-from blockfed.site.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
-from blockfed.site.budget_accountant import compute_epsilon, count_steps
-from blockfed.site.policy import PolicyError
+from blockfed.site.privacy.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
+from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
+from blockfed.site.privacy.policy import PolicyError
 from blockfed.torch.dp import PrivateTrainer
-from blockfed.torch.dp_random import sample_indexes, sample_noise
-from blockfed.torch.weight_copies import copy_tensors
+from blockfed.torch.optim.weight_copies import copy_tensors
+from blockfed.torch.privacy.dp_random import sample_indexes, sample_noise
 from tests.privacy.dp_support import (
     DELTA,
     EPSILON,
@@ -40,7 +40,7 @@ CHARGING_JOB = """
 import sys
 from pathlib import Path
 from blockfed.protocol.budget import Mechanism
-from blockfed.site.budget import BudgetLedger
+from blockfed.site.privacy.budget import BudgetLedger
 
 ledger, step_count = BudgetLedger(Path(sys.argv[1])), 1
 mechanism = Mechanism(noise_multiplier=float(sys.argv[2]), sample_rate=0.1)
@@ -63,7 +63,7 @@ def directory(tmp_path):
 @pytest.fixture
 def without_randomness(monkeypatch):
     monkeypatch.setattr("blockfed.torch.dp.sample_indexes", lambda size, _: list(range(size)))
-    monkeypatch.setattr("blockfed.torch.dp_gradients.sample_noise", torch.zeros)
+    monkeypatch.setattr("blockfed.torch.privacy.dp_gradients.sample_noise", torch.zeros)
 
 
 def measure_gradient_sum(model, trainer):

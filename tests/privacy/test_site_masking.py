@@ -14,7 +14,7 @@ from blockfed import Client, ConfigurationError, PolicyError, UpdateRefusedError
 from blockfed.model.codec import Encoding
 from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.sites import SUBMIT_UPDATE, UploadPlan
-from blockfed.site.masking import fetch_masking_parameters
+from blockfed.site.privacy.masking import fetch_masking_parameters
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation
 from blockfed.transport.leader import LeaderClient

@@ -9,8 +9,13 @@ from safetensors.numpy import load_file, save_file
 from torch import nn
 
 from blockfed import Client, ConfigurationError, PolicyError
-from blockfed.site.outbox import OutboxRecord
-from blockfed.site.policy import EGRESS_STATEMENT, SitePolicy, read_policy, write_default_policy
+from blockfed.site.privacy.policy import (
+    EGRESS_STATEMENT,
+    SitePolicy,
+    read_policy,
+    write_default_policy,
+)
+from blockfed.site.submission.outbox import OutboxRecord
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_federation
 from tests.control.harness import run_command

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.site.masking import fetch_masking_parameters
+from blockfed.site.privacy.masking import fetch_masking_parameters
 from blockfed.testing import LocalCluster
 from tests.support import write_init_inputs
 

@@ -9,7 +9,7 @@ import torch
 from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, SiteFilter
 from blockfed.protocol.rpc import Empty
 from blockfed.site import duty_cycle
-from blockfed.site.budget import BudgetLedger
+from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
 from tests.privacy.dp_support import (

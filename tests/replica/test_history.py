@@ -12,7 +12,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import LIST_ANCESTORS, Chain
 from blockfed.protocol.rpc import Address
-from blockfed.server.coordinator.history import MissingRecordError, read_unless_lost
+from blockfed.server.coordinator.state.history import MissingRecordError, read_unless_lost
 from blockfed.server.replica import record_store
 from blockfed.server.replica.history import (
     MAX_CHAIN_LENGTH,

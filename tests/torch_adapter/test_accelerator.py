@@ -9,7 +9,7 @@ from torch.fx.experimental.proxy_tensor import make_fx
 from torch.testing import assert_close
 
 from blockfed.torch import AmbiguousTrainingError, join_federation
-from blockfed.torch.snapshot import Snapshot
+from blockfed.torch.tensors.snapshot import Snapshot
 from tests.torch_adapter.models import (
     MODALITIES,
     SHARED_BLOCKS,

@@ -7,8 +7,8 @@ import torch
 from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 
-from blockfed.torch.boundary import Boundary
-from blockfed.torch.checksums import GROUP_COUNT
+from blockfed.torch.boundaries.boundary import Boundary
+from blockfed.torch.boundaries.checksums import GROUP_COUNT
 
 EDITS = {
     "halve": lambda x: x.mul_(0.5),

@@ -4,9 +4,9 @@ import pytest
 from torch import nn
 from torch.utils.data import DataLoader
 
-from blockfed.site.counts import compute_block_counts, validate_trained_counts
-from blockfed.torch.binding import ModelBinding
-from blockfed.torch.examples import BatchCounter, ExampleCounter
+from blockfed.site.updates.counts import compute_block_counts, validate_trained_counts
+from blockfed.torch.loops.examples import BatchCounter, ExampleCounter
+from blockfed.torch.tensors.binding import ModelBinding
 from tests.torch_adapter.models import MODALITIES, make_version
 
 CONFIG = """name = "test"

@@ -10,7 +10,7 @@ from torch.distributed.fsdp import CPUOffloadPolicy, fully_shard
 from torch.testing import assert_close
 
 from blockfed.torch import join_continuously
-from blockfed.torch.snapshot import Snapshot
+from blockfed.torch.tensors.snapshot import Snapshot
 from tests.torch_adapter.step_model import (
     COUNTS,
     TIMEOUT,

@@ -16,9 +16,10 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
 from blockfed import ConfigurationError, Operator
-from blockfed.torch import exit_barrier, join_continuously, join_federation, rendezvous
-from blockfed.torch.group_pool import acquire_group, record_failure, release_group
-from blockfed.torch.ranks import RankGroup
+from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.parallel import exit_barrier, rendezvous
+from blockfed.torch.parallel.group_pool import acquire_group, record_failure, release_group
+from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 

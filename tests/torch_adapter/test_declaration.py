@@ -9,8 +9,8 @@ from torch._dynamo.testing import CompileCounter
 from torch.nn.utils import parametrizations, parametrize, prune
 from torch.utils.checkpoint import checkpoint
 
-from blockfed.site.counts import compute_block_counts
-from blockfed.torch.declaration import BlockSelector
+from blockfed.site.updates.counts import compute_block_counts
+from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.models import (
     MODALITIES,
     ONE_BLOCK_CONFIG,

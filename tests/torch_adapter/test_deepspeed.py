@@ -12,7 +12,7 @@ from torch import distributed
 
 from blockfed import Client
 from blockfed.torch import join_continuously
-from blockfed.torch.optimizers import find_master_parameters
+from blockfed.torch.optim.optimizers import find_master_parameters
 from tests.torch_adapter.step_model import COUNTS, ELEMENT_COUNT, TIMEOUT, StepFederation, StepModel
 
 RANK_COUNT = 2

@@ -10,8 +10,9 @@ from torch._dynamo.testing import CompileCounter
 from torch.nn.modules.module import _global_forward_hooks
 from torch.utils.checkpoint import checkpoint
 
-from blockfed.torch import AmbiguousTrainingError, inputs
-from blockfed.torch.declaration import BlockSelector
+from blockfed.torch import AmbiguousTrainingError
+from blockfed.torch.declarations import inputs
+from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.models import ONE_BLOCK_CONFIG, observe_round
 
 PLACEHOLDER = torch.full((16, 8), -2.1)

@@ -4,7 +4,7 @@ from torch import nn
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, write_initial_model
-from blockfed.torch.session import Update
+from blockfed.torch.loops.session import Update
 from tests.support import wait_until
 from tests.torch_adapter.step_model import TIMEOUT, wait_for_merge
 

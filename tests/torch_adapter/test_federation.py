@@ -14,8 +14,8 @@ from torch.testing import assert_close
 from blockfed import Client
 from blockfed.errors import BlockfedError
 from blockfed.torch import ModelMismatchError, join_federation
-from blockfed.torch.arrays import convert_to_tensor
-from blockfed.transport.session import TlsSession
+from blockfed.torch.tensors.arrays import convert_to_tensor
+from blockfed.transport.connections.session import TlsSession
 from tests.torch_adapter.models import (
     MODALITIES,
     SHARED_BLOCKS,

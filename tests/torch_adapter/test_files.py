@@ -6,8 +6,9 @@ from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
-from blockfed.torch import storage, write_initial_model
-from blockfed.torch.storage import PrivateStore
+from blockfed.torch import write_initial_model
+from blockfed.torch.tensors import storage
+from blockfed.torch.tensors.storage import PrivateStore
 from tests.torch_adapter.models import CONFIG, SPLIT_TIE_CONFIG, MultimodalModel, TiedModel
 
 

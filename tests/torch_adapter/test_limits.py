@@ -14,8 +14,8 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, Settings
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation, register_load_hook
-from blockfed.torch.arrays import get_local_values
-from blockfed.torch.tensor_file import TensorFile
+from blockfed.torch.tensors.arrays import get_local_values
+from blockfed.torch.tensors.tensor_file import TensorFile
 from tests.support import wait_until
 from tests.torch_adapter.models import MultimodalModel, train_model
 from tests.torch_adapter.optimizers import create_schedule_free

@@ -10,7 +10,7 @@ import pytest
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.termination import EXIT_STATUS
+from blockfed.torch.boundaries.termination import EXIT_STATUS
 from tests.support import write_init_inputs
 from tests.torch_adapter.step_model import (
     CONFIG,

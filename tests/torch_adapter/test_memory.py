@@ -10,7 +10,7 @@ from torch import nn
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
-from blockfed.torch.snapshot import carry_change
+from blockfed.torch.tensors.snapshot import carry_change
 
 CONFIG = """
 name = "memory"
@@ -57,7 +57,7 @@ def measure_peak_memory(site_directory, dtype, is_continuous):
 
 @pytest.mark.parametrize("shape", [(), (0, 3), (1, 40), (23, 5)])
 def test_merge_in_chunks_equals_the_formula(monkeypatch, shape):
-    monkeypatch.setattr("blockfed.torch.snapshot.CHUNK_ELEMENT_COUNT", 16)
+    monkeypatch.setattr("blockfed.torch.tensors.snapshot.CHUNK_ELEMENT_COUNT", 16)
     start, live, snapshot = torch.randn(3, *shape)
     expected = start + (live - snapshot) / 2
 

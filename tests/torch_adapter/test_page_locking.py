@@ -5,7 +5,7 @@ from unittest.mock import Mock
 import pytest
 import torch
 
-from blockfed.torch.snapshot import _allocate_buffer
+from blockfed.torch.tensors.snapshot import _allocate_buffer
 
 
 @pytest.mark.parametrize("error_code", [0, 2])

@@ -9,9 +9,11 @@ import pytest
 import torch
 from safetensors.torch import load_file
 
-from blockfed.torch import join_continuously, join_federation, private_saver, storage
-from blockfed.torch.private_saver import PrivateSaver
-from blockfed.torch.storage import PrivateStore
+from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.boundaries import private_saver
+from blockfed.torch.boundaries.private_saver import PrivateSaver
+from blockfed.torch.tensors import storage
+from blockfed.torch.tensors.storage import PrivateStore
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 
 LOOP_NAMES = ("continuous", "rounds", "rounds_without_finish_step")

@@ -9,11 +9,11 @@ from torch import distributed
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import Shard
 
-from blockfed.site.policy import PolicyError
+from blockfed.site.privacy.policy import PolicyError
 from blockfed.torch import join_federation
-from blockfed.torch.arrays import get_local_values
-from blockfed.torch.progress import ProgressStore
-from blockfed.torch.termination import EXIT_STATUS
+from blockfed.torch.boundaries.termination import EXIT_STATUS
+from blockfed.torch.loops.progress import ProgressStore
+from blockfed.torch.tensors.arrays import get_local_values
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
 from tests.torch_adapter.test_continuous import join_site
 from tests.torch_adapter.test_continuous_processes import join_process_group

@@ -5,7 +5,7 @@ import time
 import torch
 
 from blockfed.model.manifest import VersionId
-from blockfed.torch.progress import (
+from blockfed.torch.loops.progress import (
     ProgressRecord,
     ProgressStore,
     SavedProgress,

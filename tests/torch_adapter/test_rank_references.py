@@ -9,7 +9,7 @@ import torch._dynamo  # noqa: F401  # its first import keeps the frames of its c
 from torch import nn
 
 from blockfed.torch import join_federation
-from blockfed.torch.ranks import RankGroup
+from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until
 from tests.torch_adapter.step_model import (
     COUNTS,

@@ -5,7 +5,7 @@ import torch
 from torch import distributed, nn
 from torch.distributed.fsdp import fully_shard
 
-from blockfed.torch.arrays import get_local_values
+from blockfed.torch.tensors.arrays import get_local_values
 from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_program_edits import (
     COUNTS,

@@ -11,7 +11,7 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed import Client
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.torch.arrays import get_local_values
+from blockfed.torch.tensors.arrays import get_local_values
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_held_progress import train_after_untracked_reload

@@ -10,7 +10,7 @@ from safetensors.torch import load_file
 from torch import distributed, nn
 from torch.distributed.fsdp import fully_shard
 
-from blockfed.torch.arrays import get_local_values
+from blockfed.torch.tensors.arrays import get_local_values
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_held_progress import train_masters
@@ -23,7 +23,9 @@ INDEXES = [0, 4095]  # one in each rank's shard
 
 @pytest.fixture(autouse=True)
 def long_save_interval(monkeypatch):
-    monkeypatch.setattr("blockfed.torch.private_saver.MIN_INTERVAL_SECONDS", 10 * TIMEOUT)
+    monkeypatch.setattr(
+        "blockfed.torch.boundaries.private_saver.MIN_INTERVAL_SECONDS", 10 * TIMEOUT
+    )
 
 
 def interrupt_and_wait():

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 import torch
 
-from blockfed.torch.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
+from blockfed.torch.stale_weights.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
 
 
 @pytest.mark.parametrize("shape", [(3, 5), (17, 241), (301, 299), (30_000, 17)])

@@ -13,8 +13,8 @@ from safetensors.torch import load_file, save_file
 
 from blockfed import Client, PolicyError
 from blockfed.torch import join_continuously, join_federation, register_load_hook
-from blockfed.torch.progress import RECORD_KEY, ProgressStore
-from blockfed.torch.termination import EXIT_STATUS
+from blockfed.torch.boundaries.termination import EXIT_STATUS
+from blockfed.torch.loops.progress import RECORD_KEY, ProgressStore
 from tests.support import wait_until
 from tests.torch_adapter.step_model import (
     COUNTS,
@@ -99,7 +99,7 @@ def test_job_without_a_thread_for_its_update_saves_the_training(federation, monk
     model, site_directory = StepModel(), federation.enroll_site()
     with contextlib.suppress(SystemExit), join_site(model, site_directory) as site:
         train_steps(site, model, [0])
-        monkeypatch.setattr("blockfed.torch.outbox_write.run_in_background", refuse_thread)
+        monkeypatch.setattr("blockfed.torch.loops.outbox_write.run_in_background", refuse_thread)
         sys.exit(0)
     monkeypatch.undo()
 

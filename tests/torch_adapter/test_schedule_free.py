@@ -16,8 +16,8 @@ from torch.testing import assert_close
 from blockfed.errors import ConfigurationError
 from blockfed.testing.faults.experiment import poll_until
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
-from blockfed.torch.arrays import get_local_values
-from blockfed.torch.naming import is_sharded_tensor
+from blockfed.torch.tensors.arrays import get_local_values
+from blockfed.torch.tensors.naming import is_sharded_tensor
 from tests.torch_adapter.step_model import TIMEOUT
 from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_program_edits import (

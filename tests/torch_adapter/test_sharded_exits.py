@@ -10,8 +10,9 @@ from torch import distributed
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
-from blockfed.torch import exit_barrier, private_saver
-from blockfed.torch.ranks import RankGroup
+from blockfed.torch.boundaries import private_saver
+from blockfed.torch.parallel import exit_barrier
+from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_private_saves import LOOP_NAMES, enter_loop, read_private_values

@@ -15,12 +15,8 @@ from torch.distributed.fsdp import fully_shard
 from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
-from blockfed.torch import (
-    AmbiguousTrainingError,
-    exit_barrier,
-    join_federation,
-    write_initial_model,
-)
+from blockfed.torch import AmbiguousTrainingError, join_federation, write_initial_model
+from blockfed.torch.parallel import exit_barrier
 from tests.torch_adapter.models import SHARED_BLOCKS, MultimodalModel, make_inputs, train_model
 from tests.torch_adapter.test_federation import (
     COUNTS,

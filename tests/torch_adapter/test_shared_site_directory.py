@@ -10,8 +10,8 @@ from torch import nn
 from torch.testing import assert_close
 
 from blockfed.torch import join_federation
-from blockfed.torch.private_history import PrivateHistory
-from blockfed.torch.storage import PRIVATE_FILE_NAME, PrivateStore
+from blockfed.torch.boundaries.private_history import PrivateHistory
+from blockfed.torch.tensors.storage import PRIVATE_FILE_NAME, PrivateStore
 from tests.torch_adapter.models import MultimodalModel, copy_state, train_model
 from tests.torch_adapter.test_federation import TIMEOUT
 

@@ -11,11 +11,11 @@ from safetensors.torch import load_file
 
 from blockfed import Client
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch import termination as termination_module
-from blockfed.torch.continuous import ContinuousSite
-from blockfed.torch.merger import Merger
-from blockfed.torch.ranks import RankGroup
-from blockfed.torch.session import SiteSession
+from blockfed.torch.boundaries import termination as termination_module
+from blockfed.torch.loops.continuous import ContinuousSite
+from blockfed.torch.loops.merger import Merger
+from blockfed.torch.loops.session import SiteSession
+from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until
 from tests.torch_adapter import test_termination
 from tests.torch_adapter.step_model import (

@@ -5,8 +5,9 @@ from functools import partial
 import pytest
 from torch.optim import LBFGS, SGD, AdamW
 
-from blockfed.torch import join_continuously, step_mask
-from blockfed.torch.step_mask import mask_steps
+from blockfed.torch import join_continuously
+from blockfed.torch.loops import step_mask
+from blockfed.torch.loops.step_mask import mask_steps
 from tests.torch_adapter.step_model import TIMEOUT, StepModel
 
 BLOCKS = {name: name for name in ("common", "rare", "local")}

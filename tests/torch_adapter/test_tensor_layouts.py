@@ -4,7 +4,7 @@ import pytest
 import torch
 from torch import nn
 
-from blockfed.torch.boundary import Boundary
+from blockfed.torch.boundaries.boundary import Boundary
 
 TENSORS = {
     "conjugate": lambda: torch.full((3,), 1j).conj(),

@@ -28,7 +28,7 @@ torch.multiprocessing.start_processes(run_rank, (os.getpid(),), start_method="fo
 INTERRUPTED_JOB = """
 import signal, sys, time
 from blockfed.torch import join_continuously
-from blockfed.torch.session import SiteSession
+from blockfed.torch.loops.session import SiteSession
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_steps
 
 def interrupt_update(*arguments, prepare_update=SiteSession.prepare_update):
@@ -78,7 +78,7 @@ transformers.Trainer(LossModel(), arguments, train_dataset=rows, callbacks=callb
 """
 LIGHTNING_JOB = """
 import pathlib, sys, time
-from blockfed.torch.session import SiteSession
+from blockfed.torch.loops.session import SiteSession
 from tests.torch_adapter import test_lightning
 
 def fail_second_rank(module, batch, batch_index):

@@ -5,7 +5,7 @@ import torch
 from torch import nn
 
 from blockfed.torch import AmbiguousTrainingError
-from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.architectures import (
     ENCODER_CONFIG,
     ENCODERS,

@@ -7,7 +7,7 @@ import torch
 from torch.optim.swa_utils import AveragedModel, get_ema_multi_avg_fn
 
 from blockfed.torch import StaleWeightsError, register_load_hook
-from blockfed.torch.declaration import BlockSelector
+from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.test_weight_copies import Site
 
 

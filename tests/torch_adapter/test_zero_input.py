@@ -10,9 +10,9 @@ import torch
 from torch import nn
 from torch.nn.modules.module import _has_any_global_hook, register_module_forward_hook
 
-from blockfed.torch.binding import ModelBinding
-from blockfed.torch.declaration import BlockSelector
-from blockfed.torch.inputs import InputLog
+from blockfed.torch.declarations.declaration import BlockSelector
+from blockfed.torch.declarations.inputs import InputLog
+from blockfed.torch.tensors.binding import ModelBinding
 from tests.torch_adapter.architectures import OPTIMIZERS
 from tests.torch_adapter.models import ONE_BLOCK_CONFIG, make_version, observe_round
 

@@ -1,7 +1,7 @@
 import pytest
 
-from blockfed.transport import direct_session, session_factory
-from blockfed.transport.session import TlsSession
+from blockfed.transport.connections import direct_session, session_factory
+from blockfed.transport.connections.session import TlsSession
 
 
 @pytest.fixture(params=["public", "python", "native"])

@@ -10,10 +10,10 @@ from blockfed.concurrency import cancel_tasks, run_until_first
 from blockfed.model.record import Record
 from blockfed.protocol.rpc import Address, Call, Download, Frame, Peer, Role, Router, Upload
 from blockfed.security.authority import CertificateAuthority
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.server import serve_router
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
+from blockfed.transport.http.versioning import VERSION_QUERY
 from blockfed.transport.tls import Credentials, get_server_name
-from blockfed.transport.versioning import VERSION_QUERY
 
 
 class Text(Record):

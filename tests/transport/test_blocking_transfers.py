@@ -6,7 +6,7 @@ import random
 import pytest
 
 from blockfed.protocol.errors import RequestTimeoutError
-from blockfed.transport import client
+from blockfed.transport.http import client
 from blockfed.transport.threaded import ThreadedNetwork, run_transfer
 from tests.transport.harness import (
     DOWNLOAD,

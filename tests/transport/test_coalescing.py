@@ -4,9 +4,9 @@ import socket
 
 import pytest
 
-from blockfed.transport import coalescing
-from blockfed.transport.coalescing import MAX_WATERMARK_BYTES, ReadCoalescer
-from blockfed.transport.session import RECORD_BYTES
+from blockfed.transport.connections import coalescing
+from blockfed.transport.connections.coalescing import MAX_WATERMARK_BYTES, ReadCoalescer
+from blockfed.transport.connections.session import RECORD_BYTES
 from tests.transport.harness import UPLOAD, Relay, Text, generate_frames, start_pair
 
 pytestmark = pytest.mark.skipif(not coalescing.IS_SUPPORTED, reason="needs Linux")

@@ -15,10 +15,11 @@ from blockfed.protocol.relay import RELAY, RelayReply
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import Call, Role
 from blockfed.testing.ports import PortReservations
-from blockfed.transport import limit_estimate, pool
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http import pool
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.server import serve_router
+from blockfed.transport.links import limit_estimate
 from tests.support import wait_until_async
 from tests.transport.harness import (
     CALL,

@@ -10,8 +10,8 @@ from blockfed.concurrency import cancel_tasks, run_all
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address, Frame
-from blockfed.transport import server
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http import server
+from blockfed.transport.http.client import HttpNetwork
 from tests.transport.harness import (
     DOWNLOAD,
     EXPECTED_RESULTS,
@@ -285,7 +285,7 @@ def test_port_in_use_names_the_port(tmp_path):
 
 def test_call_overtakes_bulk_transfers_and_nothing_leaks(tmp_path, monkeypatch):
     # One credential stands for many sites here.
-    monkeypatch.setattr("blockfed.transport.site_connections.MAX_CONNECTIONS", 1000)
+    monkeypatch.setattr("blockfed.transport.http.site_connections.MAX_CONNECTIONS", 1000)
 
     upload_count, frame_counts = 100, [0]
 

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.transport import server, site_connections
-from blockfed.transport.client import HttpNetwork
 from blockfed.transport.file_limit import FileLimit
+from blockfed.transport.http import server, site_connections
+from blockfed.transport.http.client import HttpNetwork
 from tests.transport.harness import WORKER, issue_credentials, send_request, start_pair
 
 

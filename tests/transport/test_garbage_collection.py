@@ -7,8 +7,8 @@ import weakref
 import pytest
 
 from blockfed.concurrency import cancel_tasks
-from blockfed.transport import server
-from blockfed.transport.session_factory import create_session
+from blockfed.transport.connections.session_factory import create_session
+from blockfed.transport.http import server
 from tests.transport.harness import send_request, start_pair, wait_forever
 
 PROGRAM = """

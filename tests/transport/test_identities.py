@@ -8,7 +8,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security import authority
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 from tests.transport.harness import (
     EXPECTED_RESULTS,

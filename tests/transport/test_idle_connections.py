@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from blockfed.concurrency import run_all
-from blockfed.transport import pool
+from blockfed.transport.http import pool
 from tests.transport.harness import Text, send_request, start_pair
 
 REQUEST_COUNT = 6

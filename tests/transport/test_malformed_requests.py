@@ -6,8 +6,8 @@ import struct
 import pytest
 
 from blockfed.model.config import MAX_CHUNK_BYTES
-from blockfed.transport import server
-from blockfed.transport.versioning import VERSION_QUERY
+from blockfed.transport.http import server
+from blockfed.transport.http.versioning import VERSION_QUERY
 from tests.transport.harness import (
     EXPECTED_RESULTS,
     Text,

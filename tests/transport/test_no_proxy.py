@@ -1,6 +1,6 @@
 import pytest
 
-from blockfed.transport.no_proxy import is_excluded_from_proxy
+from blockfed.transport.connections.no_proxy import is_excluded_from_proxy
 
 
 @pytest.mark.parametrize(

@@ -15,13 +15,14 @@ import pytest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import CPU_BURST_SECONDS, CPU_SHARE
 from blockfed.protocol.rpc import Frame, Peer, Role
-from blockfed.transport import cpu_budget, site_connections
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.framing import ERROR_FRAME_INDEX, MAX_DETAIL_LENGTH, MAX_ERROR_BYTES
-from blockfed.transport.session_factory import create_session
-from blockfed.transport.stream import TlsStream
+from blockfed.transport.connections import cpu_budget
+from blockfed.transport.connections.session_factory import create_session
+from blockfed.transport.connections.stream import TlsStream
+from blockfed.transport.http import site_connections
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.framing import ERROR_FRAME_INDEX, MAX_DETAIL_LENGTH, MAX_ERROR_BYTES
+from blockfed.transport.http.versioning import VERSION_QUERY
 from blockfed.transport.tls import get_server_name
-from blockfed.transport.versioning import VERSION_QUERY
 from tests.transport.harness import (
     CALL,
     EXPECTED_RESULTS,

@@ -4,9 +4,9 @@ import asyncio
 
 from blockfed.concurrency import run_all
 from blockfed.protocol.rpc import Address, Call, Peer, Role
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.server import serve_router
-from blockfed.transport.session_factory import create_session
+from blockfed.transport.connections.session_factory import create_session
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from tests.transport.harness import WORKER, Text, issue_credentials, make_router
 
 SITE_COUNT = 200
@@ -60,7 +60,7 @@ def test_started_handshake_completes_before_the_queued_ones_start(tmp_path, monk
     async def run_clients(address, _):
         await run_all(call_once(site, address) for site in issue_site_credentials(tmp_path))
 
-    monkeypatch.setattr("blockfed.transport.server.create_session", create_tracked_session)
+    monkeypatch.setattr("blockfed.transport.http.server.create_session", create_tracked_session)
     asyncio.run(serve_and_call(tmp_path, record_count, run_clients))
 
     assert started_counts[0] < SITE_COUNT

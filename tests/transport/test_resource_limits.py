@@ -7,10 +7,11 @@ import socket
 import pytest
 
 from blockfed.protocol.errors import RequestError
-from blockfed.transport import client, handshakes, server
-from blockfed.transport.session import TlsError
-from blockfed.transport.session_factory import create_session
-from blockfed.transport.stream import TlsStream
+from blockfed.transport.connections import handshakes
+from blockfed.transport.connections.session import TlsError
+from blockfed.transport.connections.session_factory import create_session
+from blockfed.transport.connections.stream import TlsStream
+from blockfed.transport.http import client, server
 from tests.transport.harness import (
     EXPECTED_RESULTS,
     SITE,

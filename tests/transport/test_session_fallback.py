@@ -8,9 +8,9 @@ import pytest
 from OpenSSL import SSL
 
 from blockfed.protocol.errors import RequestError
-from blockfed.transport import direct_session
-from blockfed.transport.session import TlsSession
-from blockfed.transport.session_factory import select_session_type
+from blockfed.transport.connections import direct_session
+from blockfed.transport.connections.session import TlsSession
+from blockfed.transport.connections.session_factory import select_session_type
 from tests.transport.harness import (
     EXPECTED_RESULTS,
     SITE,

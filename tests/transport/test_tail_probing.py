@@ -4,9 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from blockfed.transport import request_handler, tail_probing
+from blockfed.transport.http import request_handler
+from blockfed.transport.links import tail_probing
+from blockfed.transport.links.tail_probing import restart_probing_on_drain
 from blockfed.transport.sockets import TcpStatistics
-from blockfed.transport.tail_probing import restart_probing_on_drain
 from tests.transport.harness import send_request, start_pair
 
 

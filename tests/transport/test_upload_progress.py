@@ -13,7 +13,7 @@ SLOW_FRAME_COUNT = 70  # of 0.1 s each
 
 @pytest.fixture(autouse=True)
 def short_interval(monkeypatch):
-    monkeypatch.setattr("blockfed.transport.upload_progress.PROGRESS_INTERVAL_SECONDS", 0.1)
+    monkeypatch.setattr("blockfed.transport.http.upload_progress.PROGRESS_INTERVAL_SECONDS", 0.1)
 
 
 def upload_frames(directory, handler, frame_count):

@@ -6,8 +6,8 @@ import pytest
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame
-from blockfed.transport import request_handler
-from blockfed.transport.upload_body import START_BYTES
+from blockfed.transport.http import request_handler
+from blockfed.transport.http.upload_body import START_BYTES
 from tests.transport.harness import (
     UPLOAD,
     Relay,
@@ -22,7 +22,7 @@ from tests.transport.harness import (
 
 @pytest.fixture(autouse=True)
 def long_path(monkeypatch):
-    monkeypatch.setattr("blockfed.transport.client.HttpNetwork.has_long_path", lambda _: True)
+    monkeypatch.setattr("blockfed.transport.http.client.HttpNetwork.has_long_path", lambda _: True)
 
 
 def test_small_upload_is_complete_before_any_reply(tmp_path, monkeypatch):

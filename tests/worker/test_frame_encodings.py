@@ -6,7 +6,7 @@ from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame
 from blockfed.server.worker.staging import check_encoding
-from blockfed.transport.framing import FRAME_HEADER, decode_frame_header, encode_frame
+from blockfed.transport.http.framing import FRAME_HEADER, decode_frame_header, encode_frame
 
 FLOAT32, LOSSLESS, INT8 = Encoding.FLOAT32, Encoding.LOSSLESS, Encoding.INT8
 

@@ -10,7 +10,7 @@ from blockfed.codec.kernels import decode_values, encode_values, fold_payloads
 from blockfed.model.codec import Encoding
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import Fold, FoldMember
-from blockfed.server.coordinator.uploads import MAX_BATCH_UPDATES
+from blockfed.server.coordinator.updates.uploads import MAX_BATCH_UPDATES
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.shard import Shard
 from blockfed.simulation.reference import FLOAT32_ROUNDOFF, SUM_ROUNDOFF_COUNT
@@ -31,23 +31,31 @@ def fold_batches(terms, batch_size, failover_indexes=()):
     """Return the last accumulator. At a failover, only the backed-up values of one survive."""
     layout = create_federation(BASE_PROBE)[0].layout
     chunk, accumulators = layout.blocks["trunk"].chunks[0], Accumulators(layout)
-    assignment = SimpleNamespace(stamp=SequenceId(0, 0), owned_chunks=[chunk.index], backup=None)
+    assignment = SimpleNamespace(
+        sequence_id=SequenceId(0, 0), owned_chunks=[chunk.index], backup=None
+    )
     shard = Shard(assignment, layout, None, 1, accumulators, Encoding.FLOAT32)
 
     async def fold_terms():
         parents = {}
         for start in range(0, len(terms), batch_size):
-            stamp, batch = SequenceId(1, start), terms[start : start + batch_size]
-            members = (FoldMember(upload_id=stamp, weights={"trunk": 1}),)
+            sequence_id, batch = SequenceId(1, start), terms[start : start + batch_size]
+            members = (FoldMember(upload_id=sequence_id, weights={"trunk": 1}),)
             command = Fold(
-                stamp=stamp, worker_id="a", assignment_id=shard.id, parents=parents, members=members
+                sequence_id=sequence_id,
+                worker_id="a",
+                assignment_id=shard.id,
+                parents=parents,
+                members=members,
             )
             staging = SimpleNamespace(read_terms=lambda *_, batch=batch: asyncio.sleep(0, batch))
             await shard.fold_batch(command, staging)
-            parents = {"trunk": stamp}
+            parents = {"trunk": sequence_id}
             if start in failover_indexes:
-                accumulators.store_values(chunk.index, stamp, accumulators.get_values(chunk, stamp))
-        return accumulators.get_values(chunk, stamp)
+                accumulators.store_values(
+                    chunk.index, sequence_id, accumulators.get_values(chunk, sequence_id)
+                )
+        return accumulators.get_values(chunk, sequence_id)
 
     return asyncio.run(fold_terms())
 

@@ -68,7 +68,7 @@ class SiteLoop:
 
 def run_site(directory, options, *arguments):
     """Train until the process is killed."""
-    logging.getLogger("blockfed.torch.limits").setLevel(logging.ERROR)
+    logging.getLogger("blockfed.torch.loops.limits").setLevel(logging.ERROR)
     torch.set_num_threads(1)
     torch.set_flush_denormal(True)
     loop = SiteLoop(*arguments, options)

@@ -13,8 +13,8 @@ from blockfed.cli.options import (
 )
 from blockfed.cli.output import print_result
 from blockfed.client.connection import open_network
-from blockfed.site.budget import BudgetLedger
-from blockfed.site.budget_accountant import compute_epsilon, count_steps
+from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
 from blockfed.transport.leader import LeaderClient
 
 

@@ -11,7 +11,7 @@ from blockfed.client.connection import CONNECTION_FILE_NAME
 from blockfed.errors import ConfigurationError
 from blockfed.model.text import escape_text
 from blockfed.site.dry_run import format_values
-from blockfed.site.egress_log import INITIAL_DIGEST, EgressLogError, LogLine, read_log
+from blockfed.site.privacy.egress_log import INITIAL_DIGEST, EgressLogError, LogLine, read_log
 
 
 def show_egress_log(

@@ -15,10 +15,10 @@ from blockfed.cli.options import (
 from blockfed.cli.output import print_result
 from blockfed.client.token import MAX_TOKEN_BYTES, TOKEN_PREFIX, decode_token
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.site.diagnosis import Diagnosis
+from blockfed.site.diagnostics.diagnosis import Diagnosis
 from blockfed.site.enrollment import enroll_site
-from blockfed.site.mask_setup import parse_public_key, set_up_masking
-from blockfed.site.policy import EGRESS_STATEMENT, POLICY_FILE_NAME
+from blockfed.site.privacy.mask_setup import parse_public_key, set_up_masking
+from blockfed.site.privacy.policy import EGRESS_STATEMENT, POLICY_FILE_NAME
 
 
 def join_with_token(

@@ -22,11 +22,11 @@ from blockfed.client.reader import VersionReader
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import Schema
-from blockfed.site.block_changes import BlockChange, BlockClassifier
 from blockfed.site.client import Client
-from blockfed.site.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.dry_run import DryRun
 from blockfed.site.exchange import TrainedFile, read_base_version, write_base_file
+from blockfed.site.updates.block_changes import BlockChange, BlockClassifier
+from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
 
 Number = TypeVar("Number", int, float)
 

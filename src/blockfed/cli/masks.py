@@ -24,7 +24,7 @@ from blockfed.server.cluster.mask_service import initialize_mask_service
 from blockfed.server.cluster.worker_node import count_cores
 from blockfed.server.deployment import nodes
 from blockfed.server.monitoring.logs import configure_logging
-from blockfed.site.mask_setup import parse_public_key
+from blockfed.site.privacy.mask_setup import parse_public_key
 from blockfed.storage.records import AnyRecord, read_record
 from blockfed.testing.masks import register_local_sites
 

@@ -23,12 +23,12 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.threaded import wait_for_abandoned_transfers
-from blockfed.transport.transfers import (
+from blockfed.transport.links.transfers import (
     STALL_CHECK_SECONDS,
     TRANSFER_TIMEOUT_SECONDS,
     choose_stream_count,
 )
+from blockfed.transport.threaded import wait_for_abandoned_transfers
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5

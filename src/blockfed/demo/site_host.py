@@ -17,8 +17,8 @@ from blockfed.demo.federation import Federation
 from blockfed.demo.schedule import TrainingJob
 from blockfed.demo.training import SiteTrainer, Update
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
-from blockfed.site.delivery import PendingUpdate
 from blockfed.site.site import Site
+from blockfed.site.submission.delivery import PendingUpdate
 from blockfed.transport.leader import LeaderClient
 
 ROUND_TIMEOUT_SECONDS = 120

@@ -31,7 +31,12 @@ class Record(BaseModel):
     """An immutable value. An unknown key is an error, which exposes misspellings."""
 
     model_config = ConfigDict(
-        frozen=True, extra="forbid", ser_json_inf_nan="strings", defer_build=True
+        frozen=True,
+        extra="forbid",
+        ser_json_inf_nan="strings",
+        defer_build=True,
+        validate_by_name=True,
+        serialize_by_alias=True,  # an alias is the field's name on the wire
     )
 
     def encode(self) -> bytes:

@@ -3,6 +3,8 @@
 from functools import cached_property
 from typing import Annotated
 
+from pydantic import Field
+
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, PositiveCount, Record
@@ -14,7 +16,7 @@ from blockfed.protocol.workers import LastBatchIds, WorkerInfo
 
 
 class VoteRequest(Record):
-    stamp: SequenceId
+    sequence_id: Annotated[SequenceId, Field(alias="stamp")]
     record: VersionRecord
     routing: Routing | None  # where the new chunks are
     is_early: Annotated[bool, OMIT_IF_EMPTY] = False  # the vote is discarded, so nothing is reread
@@ -49,12 +51,12 @@ class AncestorList(Record):
 
 
 class WorkerProbe(Record):
-    """Asks for the accumulators of `heads`, or else the chunks of `persisted_id`, on any worker."""
+    """Asks for any worker's accumulators of `last_batch_ids`, or else chunks of `persisted_id`."""
 
-    stamp: SequenceId
+    sequence_id: Annotated[SequenceId, Field(alias="stamp")]
     workers: tuple[WorkerInfo, ...]  # the follower adds those that try to register with it
     feature_level: int  # no leader admits a worker below it
-    heads: LastBatchIds
+    last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
     persisted_id: SequenceId | None
 
 

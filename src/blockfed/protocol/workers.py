@@ -3,6 +3,8 @@
 from functools import cached_property
 from typing import Annotated, TypeVar
 
+from pydantic import Field
+
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.codec import Encoding
 from blockfed.model.config import OptimizerSettings
@@ -31,14 +33,14 @@ class WorkerInfo(Record):
 
 
 class Command(Record):
-    stamp: SequenceId
+    sequence_id: Annotated[SequenceId, Field(alias="stamp")]
     worker_id: str
 
 
 class Reconcile(Command):
-    """What must be kept. A worker deletes the rest of what was created before `stamp`."""
+    """What must be kept. A worker deletes the rest of what was created before `sequence_id`."""
 
-    heads: LastBatchIds
+    last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
     open_batch_id: SequenceId | None
     live_upload_ids: tuple[SequenceId, ...] | None  # None: keep all, and report their grants
     persisted_ids: tuple[SequenceId, ...] = ()
@@ -69,7 +71,7 @@ class WorkerReport(Record):
 
 
 class ListAccumulators(Command):
-    heads: LastBatchIds
+    last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
 
 
 class ReadAccumulators(ListAccumulators):
@@ -82,12 +84,12 @@ class AccumulatorSource(Record):
 
 
 class Assign(Command):
-    """Sets the worker's shard. The stamp becomes the ID of the assignment."""
+    """Sets the worker's shard. The sequence ID becomes the ID of the assignment."""
 
     owned_chunks: dict[int, StoredChunk]  # their content in the latest version, by chunk index
     backup: WorkerInfo | None
     mirror: WorkerInfo | None  # receives the second copy of each persisted chunk
-    heads: LastBatchIds
+    last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
     sources: tuple[AccumulatorSource, ...]  # accumulators to copy before replying
     extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
 
@@ -136,7 +138,7 @@ class Compact(ShardCommand):
 
 
 class Fold(ShardCommand):
-    """Creates the accumulators of a batch. The stamp is the ID of the batch."""
+    """Creates the accumulators of a batch. The sequence ID is the ID of the batch."""
 
     parents: LastBatchIds
     members: tuple[FoldMember, ...]
@@ -161,7 +163,7 @@ class Unmasking(Record):
 
 class Finalize(ShardCommand):
     owned_chunks: dict[int, StoredChunk]
-    heads: LastBatchIds
+    last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
     total_weights: dict[str, float]  # by block; only the blocks that advance
     parameter_weights: dict[str, float]  # likewise, for the blocks whose parameters advance
     # Of the parameters. None, at feature level 1: the schema's, in the manifest of protocol 1.

@@ -23,9 +23,9 @@ from blockfed.simulation.population import SitePlan
 from blockfed.simulation.sinks import DigestSink, StepBases
 from blockfed.simulation.snapshots import SnapshotScheduler
 from blockfed.simulation.values import DELTA_SCALE, ValueTable
-from blockfed.site.masking import UpdateMask
-from blockfed.site.policy import ALLOWED_STALENESS
-from blockfed.site.upload import UpdateSender
+from blockfed.site.privacy.masking import UpdateMask
+from blockfed.site.privacy.policy import ALLOWED_STALENESS
+from blockfed.site.submission.upload import UpdateSender
 from blockfed.testing.history.events import Fetch
 from blockfed.transport.leader import LeaderClient
 

@@ -22,12 +22,12 @@ from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
 from blockfed.protocol.sites import Outcome
-from blockfed.site.budget import BudgetLedger
-from blockfed.site.delivery import PendingUpdate
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.exit_hook import exit_handlers
+from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
+from blockfed.site.submission.delivery import PendingUpdate
 
 LOCK_CANCELLATION_INTERVAL_SECONDS = 0.2
 TRANSFER_THREAD_COUNT = 4

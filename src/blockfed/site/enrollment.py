@@ -20,8 +20,8 @@ from blockfed.security.authority import (
     generate_private_key,
     write_credentials,
 )
-from blockfed.site.diagnosis import Diagnosis
-from blockfed.site.policy import write_default_policy
+from blockfed.site.diagnostics.diagnosis import Diagnosis
+from blockfed.site.privacy.policy import write_default_policy
 from blockfed.storage.files import create_directory, replace_file, write_file_durably
 from blockfed.storage.records import write_record
 from blockfed.transport.leader import LeaderClient

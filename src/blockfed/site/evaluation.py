@@ -8,7 +8,7 @@ from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.evaluation import EvaluationRequest
-from blockfed.site.counts import validate_count
+from blockfed.site.updates.counts import validate_count
 
 
 def build_evaluation_request(

@@ -16,7 +16,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.dtypes import is_quantized_dtype
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema, is_extra_state, validate_overlaps
-from blockfed.site.tensor_names import match_names
+from blockfed.site.updates.tensor_names import match_names
 from blockfed.storage.checkpoint import Checkpoint
 
 

@@ -15,7 +15,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.record import OMIT_IF_EMPTY, Digest, Record
 from blockfed.model.schema import Schema, SchemaExtension, format_names
 from blockfed.site.highest_version import read_highest_version
-from blockfed.site.policy import PolicyError
+from blockfed.site.privacy.policy import PolicyError
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 

@@ -21,7 +21,7 @@ from blockfed.server.cluster.worker_node import resolve_staging_budgets
 from blockfed.server.deployment import nodes
 from blockfed.server.metadata.binary import find_etcd_binary
 from blockfed.server.metadata.peers import MemberSpec
-from blockfed.site.policy import write_default_policy
+from blockfed.site.privacy.policy import write_default_policy
 from blockfed.storage.model_inputs import read_config
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.masks import LocalOperator

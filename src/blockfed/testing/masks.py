@@ -8,7 +8,7 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
-from blockfed.site.mask_setup import set_policy_value, set_up_masking
+from blockfed.site.privacy.mask_setup import set_policy_value, set_up_masking
 from blockfed.storage.records import read_record
 
 

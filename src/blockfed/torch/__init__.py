@@ -1,14 +1,14 @@
 """The PyTorch adapter: a site's training loop as a member of a federation."""
 
-from blockfed.torch.binding import ModelMismatchError
-from blockfed.torch.buffers import recompute_buffers
-from blockfed.torch.continuous import ContinuousSite, join_continuously
-from blockfed.torch.declaration import AmbiguousTrainingError
+from blockfed.torch.declarations.declaration import AmbiguousTrainingError
 from blockfed.torch.dry_run import preview_update
-from blockfed.torch.federation import TrainingRound, join_federation
 from blockfed.torch.initial_model import write_initial_model
-from blockfed.torch.revert_check import StaleWeightsError
-from blockfed.torch.weight_copies import register_load_hook
+from blockfed.torch.loops.continuous import ContinuousSite, join_continuously
+from blockfed.torch.loops.federation import TrainingRound, join_federation
+from blockfed.torch.optim.weight_copies import register_load_hook
+from blockfed.torch.stale_weights.revert_check import StaleWeightsError
+from blockfed.torch.tensors.binding import ModelMismatchError
+from blockfed.torch.tensors.buffers import recompute_buffers
 
 __all__ = [
     "AmbiguousTrainingError",

@@ -11,14 +11,18 @@ from torch import Tensor, distributed, nn
 from torch.utils.data import default_collate
 
 from blockfed.errors import ConfigurationError, require_extra
-from blockfed.site.budget import BudgetLedger
-from blockfed.site.budget_accountant import calibrate_mechanism
-from blockfed.site.counts import validate_count
-from blockfed.site.policy import PolicyError
-from blockfed.torch.dp_guard import OPTIMIZER_STATE_MESSAGE, ModelGuard, walk_optimizer_state
-from blockfed.torch.dp_random import reseed_generators, sample_indexes
-from blockfed.torch.steps import list_parameters
-from blockfed.torch.termination import termination
+from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.privacy.budget_accountant import calibrate_mechanism
+from blockfed.site.privacy.policy import PolicyError
+from blockfed.site.updates.counts import validate_count
+from blockfed.torch.boundaries.termination import termination
+from blockfed.torch.optim.steps import list_parameters
+from blockfed.torch.privacy.dp_guard import (
+    OPTIMIZER_STATE_MESSAGE,
+    ModelGuard,
+    walk_optimizer_state,
+)
+from blockfed.torch.privacy.dp_random import reseed_generators, sample_indexes
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +59,7 @@ class PrivateTrainer:
         collate_fn: Callable[[list[Any]], Any] = default_collate,
     ) -> None:
         require_extra("dp", ["opacus"])
-        from blockfed.torch.dp_gradients import ClippedGradients
+        from blockfed.torch.privacy.dp_gradients import ClippedGradients
 
         if not 0 < sample_rate < 1:
             raise ValueError(f"{sample_rate=} must be above 0 and below 1")

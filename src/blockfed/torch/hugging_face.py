@@ -10,8 +10,8 @@ from torch import nn
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from blockfed.errors import ConfigurationError
-from blockfed.torch.callback import ContinuousCallback
-from blockfed.torch.failed_runs import open_runs
+from blockfed.torch.boundaries.failed_runs import open_runs
+from blockfed.torch.loops.callback import ContinuousCallback
 
 
 class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[misc]

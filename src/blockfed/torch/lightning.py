@@ -13,12 +13,12 @@ from lightning.pytorch.utilities.exceptions import MisconfigurationException
 from torch import Tensor
 
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.torch.callback import ContinuousCallback
-from blockfed.torch.examples import convert_step_examples, find_sampler, get_length
-from blockfed.torch.sampled_batches import observe_sampled_batches, pop_sampled_size
-from blockfed.torch.statistics import list_frozen_buffers
-from blockfed.torch.steps import StepCounter
-from blockfed.torch.weight_copies import link_average, reset_untrained_averages
+from blockfed.torch.loops.callback import ContinuousCallback
+from blockfed.torch.loops.examples import convert_step_examples, find_sampler, get_length
+from blockfed.torch.loops.sampled_batches import observe_sampled_batches, pop_sampled_size
+from blockfed.torch.optim.steps import StepCounter
+from blockfed.torch.optim.weight_copies import link_average, reset_untrained_averages
+from blockfed.torch.tensors.statistics import list_frozen_buffers
 
 UNKNOWN_SIZE_MESSAGE = (
     "a loader's batch sampler has no batch_size, and a batch's first dimension may count tokens or "

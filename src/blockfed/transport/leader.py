@@ -13,8 +13,8 @@ from blockfed.protocol.relay import RELAY
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role, replace_addresses
 from blockfed.protocol.sites import POLL_SECONDS, RoutingReply, SiteProfile, VersionOffer
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
-from blockfed.transport.client import HttpNetwork, OutgoingRelayRequest
-from blockfed.transport.framing import decode_message
+from blockfed.transport.http.client import HttpNetwork, OutgoingRelayRequest
+from blockfed.transport.http.framing import decode_message
 from blockfed.transport.leader_watch import LeaderWatch
 from blockfed.transport.outage import OutageLog
 

@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.relay import WATCH_LEADER, WATCH_POLL_SECONDS, LeaderName
 from blockfed.protocol.rpc import Address, Network, replace_addresses
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 
 START_DELAY_SECONDS = 0.5  # most calls that do not poll have ended by then
 IDLE_TIMEOUT_SECONDS = 1  # spans the gap between two polls, which saves a handshake

@@ -12,8 +12,8 @@ from concurrent.futures import Future
 from typing import Any, TypeVar
 
 from blockfed.protocol.rpc import Address, Network
-from blockfed.transport.client import HttpNetwork
-from blockfed.transport.stream import TlsStream
+from blockfed.transport.connections.stream import TlsStream
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.thread_pool import create_event_loop
 
 Result = TypeVar("Result")

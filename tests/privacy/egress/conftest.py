@@ -10,7 +10,7 @@ import torch
 
 from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.testing import LocalCluster
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 from tests.privacy.egress.support import CONFIG, build_model, read_records
 from tests.support import write_init_inputs
 

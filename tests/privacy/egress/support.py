@@ -3,8 +3,8 @@
 import torch
 from torch import nn
 
-from blockfed.site.egress_log import read_log
-from blockfed.transport.client import HttpNetwork
+from blockfed.site.privacy.egress_log import read_log
+from blockfed.transport.http.client import HttpNetwork
 
 TIMEOUT = 90
 CONFIG = """

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from blockfed import Client, DryRun, PolicyError
-from blockfed.site.policy import DEFAULT_POLICY
+from blockfed.site.privacy.policy import DEFAULT_POLICY
 from tests.privacy.egress.support import (
     CONFIG,
     TIMEOUT,

@@ -6,12 +6,12 @@ import sys
 
 import pytest
 
-from blockfed.site.egress_log import EgressLogError, EgressRecord, append_record, read_log
+from blockfed.site.privacy.egress_log import EgressLogError, EgressRecord, append_record, read_log
 from tests.support import run_blockfed
 
 WRITER = """
 import pathlib, sys
-from blockfed.site.egress_log import EgressRecord, append_record
+from blockfed.site.privacy.egress_log import EgressRecord, append_record
 print(flush=True)
 sys.stdin.read()
 for size in range(50):
@@ -34,7 +34,7 @@ def read_sizes(directory):
 
 @pytest.mark.parametrize("earlier_sizes", [(), (1,)])
 def test_chain_continues_after_two_crashes_at_any_byte(tmp_path, monkeypatch, earlier_sizes):
-    monkeypatch.setattr("blockfed.site.egress_log.INITIAL_TAIL_BYTES", 16)
+    monkeypatch.setattr("blockfed.site.privacy.egress_log.INITIAL_TAIL_BYTES", 16)
     monkeypatch.setattr("os.fsync", lambda _: None)
     path = tmp_path / "egress.jsonl"
     *lines, last_line = append_sizes(tmp_path, *earlier_sizes, 2)

@@ -27,9 +27,9 @@ from blockfed.server.metadata.etcd import EtcdStore
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.runtime import tune_process
-from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 
 SPARE_THREAD_COUNT = 8  # for the disk and for envelopes, while every core generates masks

@@ -33,10 +33,10 @@ from blockfed.server.replica.revocations import RevocationSynchronizer
 from blockfed.server.replica.service import Replica
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.runtime import tune_process
-from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 
 # Most of them wait for the disk. The default on 2 cores is 6, of which a vote's read-back takes 4.

@@ -14,8 +14,8 @@ from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.security.authority import generate_credential_id
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
-from blockfed.server.coordinator.settings import apply_change
-from blockfed.server.coordinator.state import (
+from blockfed.server.coordinator.masking.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.state.records import (
     CAPACITY_COMMAND,
     EXTEND_COMMAND,
     RENEWAL_COMMAND,
@@ -24,7 +24,7 @@ from blockfed.server.coordinator.state import (
     WEIGHT_CAPACITY_KEY,
     ClusterState,
 )
-from blockfed.server.coordinator.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.state.settings import apply_change
 
 # These apply even from a ledger above the restored version.
 REVOKING_COMMANDS = frozenset({RENEWAL_COMMAND, "site revoke", "node revoke", "revocations repeat"})

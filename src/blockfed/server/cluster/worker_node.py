@@ -29,10 +29,10 @@ from blockfed.server.monitoring.metrics import monitor_worker
 from blockfed.server.worker.service import Worker
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.http.server import serve_router
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.runtime import tune_process
-from blockfed.transport.server import serve_router
 from blockfed.transport.tls import Credentials
 
 DEFAULT_MEMORY_FRACTION = 0.35  # the rest is for accumulators, chunks and the other roles

@@ -19,20 +19,20 @@ from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
-from blockfed.server.coordinator.admission import Admission
-from blockfed.server.coordinator.balance import Balancer
-from blockfed.server.coordinator.lease_writer import LeaseWriter
-from blockfed.server.coordinator.masking_hints import MaskingHints
-from blockfed.server.coordinator.observations import ObservationTable
-from blockfed.server.coordinator.persisted import HolderIds, PersistedTable
-from blockfed.server.coordinator.placement import Placement
-from blockfed.server.coordinator.schedule import Schedule
-from blockfed.server.coordinator.state_store import StateStore
-from blockfed.server.coordinator.uploads import Group, UploadTable
-from blockfed.server.coordinator.votes import VoteMonitor
-from blockfed.server.coordinator.witnesses import WitnessTable
-from blockfed.server.coordinator.worker_probes import WorkerProber
-from blockfed.server.coordinator.workers import WorkerPool
+from blockfed.server.coordinator.masking.masking_hints import MaskingHints
+from blockfed.server.coordinator.persistence.persisted import HolderIds, PersistedTable
+from blockfed.server.coordinator.recovery.witnesses import WitnessTable
+from blockfed.server.coordinator.rounds.schedule import Schedule
+from blockfed.server.coordinator.rounds.votes import VoteMonitor
+from blockfed.server.coordinator.state.lease_writer import LeaseWriter
+from blockfed.server.coordinator.state.observations import ObservationTable
+from blockfed.server.coordinator.state.state_store import StateStore
+from blockfed.server.coordinator.updates.admission import Admission
+from blockfed.server.coordinator.updates.uploads import CompactedUploads, UploadTable
+from blockfed.server.coordinator.workers.balance import Balancer
+from blockfed.server.coordinator.workers.placement import Placement
+from blockfed.server.coordinator.workers.pool import WorkerPool
+from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Leadership
@@ -92,7 +92,7 @@ class LeaderContext:
         self._throttle = throttle
         self._sequence = itertools.count(1)
 
-        self.driver_signal = Signal()  # the driver may have something to do
+        self.scheduler_signal = Signal()  # the driver may have something to do
         self.admission_signal = Signal()  # an upload may be admissible
         self.version_signal = Signal()  # a version committed, or the term ended
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
@@ -122,7 +122,7 @@ class LeaderContext:
             federation.cluster.worker_timeout_seconds,
             self._build_reconcile,
             self._handle_report,
-            self.driver_signal.notify,
+            self.scheduler_signal.notify,
             self._record_lost_worker,
         )
         self.refresh_update_bytes()
@@ -155,7 +155,7 @@ class LeaderContext:
             return self.routing
         return placement.routing
 
-    def issue_stamp(self) -> SequenceId:
+    def issue_sequence_id(self) -> SequenceId:
         return SequenceId(self.leadership.epoch, next(self._sequence))
 
     def build_worker_probe(self, persisted_id: SequenceId | None = None) -> WorkerProbe:
@@ -165,12 +165,12 @@ class LeaderContext:
         workers |= {worker_id: member.info for worker_id, member in self.pool.members.items()}
         revoked_credentials = set(state.revoked_credentials)
         return WorkerProbe(
-            stamp=self.issue_stamp(),
+            sequence_id=self.issue_sequence_id(),
             workers=tuple(
                 w for w in workers.values() if w.credential_id not in revoked_credentials
             ),
             feature_level=state.feature_level,
-            heads={} if persisted_id else self.state_store.round.heads,
+            last_batch_ids={} if persisted_id else self.state_store.round.last_batch_ids,
             persisted_id=persisted_id,
         )
 
@@ -226,7 +226,7 @@ class LeaderContext:
         if new:
             self.publish_changes(self.uploads.by_site)
 
-    def dissolve_groups(self, groups: Iterable[Group]) -> None:
+    def dissolve_groups(self, groups: Iterable[CompactedUploads]) -> None:
         """Have the members' sites, which were on time, ask for a new grant and resend."""
         uploads = [upload for group in groups for upload in group.members]
         self.uploads.exclude_from_groups(uploads)  # others' faults cost each at most one resend
@@ -238,11 +238,11 @@ class LeaderContext:
 
     def set_rollback_number(self, number: int | None) -> None:
         self.rollback_number = number
-        self.driver_signal.notify()
+        self.scheduler_signal.notify()
 
     def set_extension_request(self, request: tuple[Peer, ExtendRequest] | None) -> None:
         self.extension_request = request
-        self.driver_signal.notify()
+        self.scheduler_signal.notify()
 
     @contextmanager
     def open_batch(self, batch_id: SequenceId) -> Iterator[None]:
@@ -288,9 +288,9 @@ class LeaderContext:
 
     def _build_reconcile(self, worker: WorkerInfo) -> Reconcile:
         return Reconcile.model_construct(  # validating every upload ID for every worker is slow
-            stamp=self.issue_stamp(),
+            sequence_id=self.issue_sequence_id(),
             worker_id=worker.worker_id,
-            heads=self.state_store.round.heads,
+            last_batch_ids=self.state_store.round.last_batch_ids,
             open_batch_id=self.open_batch_id,
             live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
             persisted_ids=self.persisted.list_ids(),

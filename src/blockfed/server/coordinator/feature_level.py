@@ -9,9 +9,9 @@ from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.api.status import get_replica_statuses
-from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.state.records import ClusterState
 
 CHECK_INTERVAL_SECONDS = 1
 FEATURE_LEVEL_COMMAND = "feature-level raise"  # in the audit log, from which a restore repeats it

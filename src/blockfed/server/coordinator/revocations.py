@@ -8,7 +8,7 @@ from blockfed.protocol.errors import RequestError
 from blockfed.protocol.masks import STORE_REVOCATIONS
 from blockfed.protocol.rpc import Address
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
-from blockfed.server.coordinator.state_store import StateStore
+from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.mask_client import TIMEOUT_SECONDS
 
 RETRY_SECONDS = 1

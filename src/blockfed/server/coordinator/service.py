@@ -25,28 +25,28 @@ from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_versio
 from blockfed.protocol.witnesses import WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
-from blockfed.server.coordinator.blocked_disk import end_blocked_term
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.driver import Driver
 from blockfed.server.coordinator.feature_level import maintain_feature_level
-from blockfed.server.coordinator.history import VersionHistory
-from blockfed.server.coordinator.observations import ObservationTable
-from blockfed.server.coordinator.persisted import PersistedTable
-from blockfed.server.coordinator.reachability import Reachability
-from blockfed.server.coordinator.restore import load_restore_point
+from blockfed.server.coordinator.masking.weight_capacity import INITIAL_WEIGHT_CAPACITY
+from blockfed.server.coordinator.persistence.persisted import PersistedTable
+from blockfed.server.coordinator.recovery.blocked_disk import end_blocked_term
+from blockfed.server.coordinator.recovery.reachability import Reachability
+from blockfed.server.coordinator.recovery.restore import load_restore_point
+from blockfed.server.coordinator.recovery.version_loss import LossGuard, MemberRemover, VersionLoss
+from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
-from blockfed.server.coordinator.state import (
+from blockfed.server.coordinator.rounds.scheduler import RoundScheduler
+from blockfed.server.coordinator.rounds.votes import collect_votes
+from blockfed.server.coordinator.state.history import VersionHistory
+from blockfed.server.coordinator.state.observations import ObservationTable
+from blockfed.server.coordinator.state.records import (
     OBSERVATION_PREFIX,
     STATE_KEY,
     WEIGHT_CAPACITY_KEY,
     ClusterState,
 )
-from blockfed.server.coordinator.state_store import StateStore, encode_votes
-from blockfed.server.coordinator.version_loss import LossGuard, MemberRemover, VersionLoss
-from blockfed.server.coordinator.votes import collect_votes
-from blockfed.server.coordinator.weight_capacity import INITIAL_WEIGHT_CAPACITY
-from blockfed.server.coordinator.witnesses import WitnessTable
-from blockfed.server.coordinator.worker_probes import WorkerProber
+from blockfed.server.coordinator.state.state_store import StateStore, encode_votes
+from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Election, Leadership, LeadershipLostError
@@ -252,7 +252,7 @@ class Coordinator:
         self._has_term_started = True
         self._term_started.notify()
         await run_until_first(
-            Driver(self.context).run(),
+            RoundScheduler(self.context).run(),
             guard.detect_loss(),
             maintain_feature_level(self.context),
             *(send_mask_revocations(self.context, node) for node in self._federation.mask_nodes),
@@ -267,8 +267,8 @@ class Coordinator:
                 restored = await load_restore_point(self._network, self._replicas, leadership)
                 version = restored.latest if restored else self._federation.initial_version
                 record = await self._history.read_record(version)
-                stamp = SequenceId(leadership.epoch, sequence)
-                request = VoteRequest(stamp=stamp, record=record, routing=None)
+                sequence_id = SequenceId(leadership.epoch, sequence)
+                request = VoteRequest(sequence_id=sequence_id, record=record, routing=None)
                 votes = await collect_votes(self._network, self._replicas, request)
             except RequestError as error:
                 logger.info("the initial version is not stored yet: %s", error)

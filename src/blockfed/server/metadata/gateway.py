@@ -12,8 +12,8 @@ from pydantic import ValidationError
 from blockfed.server.metadata.messages import (
     AlarmsReply,
     ErrorReply,
+    EtcdMember,
     GatewayReply,
-    Member,
     MembersReply,
     RangeReply,
     RangeRequest,
@@ -79,10 +79,10 @@ class EtcdGateway:
                 return digest.hexdigest()
             start_key = page.entries[-1].key.decode() + "\0"
 
-    async def list_members(self) -> list[Member]:
+    async def list_members(self) -> list[EtcdMember]:
         return (await self._post_request("cluster/member/list", {}, MembersReply)).members
 
-    async def add_learner(self, peer_url: str) -> list[Member]:
+    async def add_learner(self, peer_url: str) -> list[EtcdMember]:
         """Return all members, the new one included."""
         request = {"peerURLs": [peer_url], "isLearner": True}
         return (await self._post_request("cluster/member/add", request, MembersReply)).members

@@ -212,7 +212,7 @@ class StatusReply(GatewayReply):
         return any(alarm in error for error in self.errors)
 
 
-class Member(GatewayReply):
+class EtcdMember(GatewayReply):
     member_id: int = Field(alias="ID")
     name: str = ""  # empty until the member's first start
     peer_urls: list[str] = Field(alias="peerURLs")
@@ -220,7 +220,7 @@ class Member(GatewayReply):
 
 
 class MembersReply(GatewayReply):
-    members: list[Member]
+    members: list[EtcdMember]
 
 
 class Alarm(GatewayReply):

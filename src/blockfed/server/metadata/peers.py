@@ -17,7 +17,7 @@ from blockfed.server.metadata.binary import EtcdVersion, parse_version
 from blockfed.server.metadata.evidence import DiskEvidence
 from blockfed.server.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
-from blockfed.server.metadata.messages import Member, build_transaction_request
+from blockfed.server.metadata.messages import EtcdMember, build_transaction_request
 from blockfed.server.metadata.process import format_url
 from blockfed.server.metadata.startup import compute_majority
 from blockfed.server.metadata.store import StoreUnavailableError, Transaction
@@ -329,7 +329,7 @@ class PeerGroup:
             peer_urls=peer_urls | {caller.name: request.peer_url},
         )
 
-    def _is_obsolete(self, member: Member, joining_name: str, joining_url: str) -> bool:
+    def _is_obsolete(self, member: EtcdMember, joining_name: str, joining_url: str) -> bool:
         names_by_url = {url: name for name, url in self.peer_urls.items()}
         name = member.name or names_by_url.get(member.peer_urls[0])
         if name in (joining_name, None) or joining_url in member.peer_urls:
@@ -337,7 +337,7 @@ class PeerGroup:
         # etcd allows one learner, so one whose machine is gone would block every other rejoin.
         return member.is_learner and name in self.absent_names
 
-    def _is_overdue(self, learner: Member) -> bool:
+    def _is_overdue(self, learner: EtcdMember) -> bool:
         """Return whether `learner` has blocked another rejoin for too long."""
         now = get_monotonic_time()
         timeout = LEARNER_TIMEOUT_SECONDS * 2 ** len(self._learner_deadlines)

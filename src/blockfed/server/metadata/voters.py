@@ -3,10 +3,12 @@
 from collections.abc import Mapping
 
 from blockfed.server.metadata.gateway import EtcdGateway
-from blockfed.server.metadata.messages import Member
+from blockfed.server.metadata.messages import EtcdMember
 
 
-async def remove_member(gateway: EtcdGateway, member: Member, peer_urls: Mapping[str, str]) -> None:
+async def remove_member(
+    gateway: EtcdGateway, member: EtcdMember, peer_urls: Mapping[str, str]
+) -> None:
     """Remove `member`. `peer_urls` are those of all configured members, by name.
 
     From an even number of voters, a removal lowers the quorum, and an addition does not raise it.

@@ -13,7 +13,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import LIST_ANCESTORS, READ_CHAIN, AncestorList, ChainRequest
 from blockfed.protocol.rpc import Address, Call, Network, Reply
-from blockfed.server.coordinator.history import MissingRecordError
+from blockfed.server.coordinator.state.history import MissingRecordError
 from blockfed.server.replica.digest_table import DIGEST_BYTES, DigestTable, EntryState
 from blockfed.server.replica.record_store import UNKNOWN_DIGEST, RecordStore
 

@@ -9,7 +9,7 @@ from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address, Empty, Peer
 from blockfed.security.authority import encode_certificates
 from blockfed.server.mask_client import TIMEOUT_SECONDS
-from blockfed.transport.client import HttpNetwork
+from blockfed.transport.http.client import HttpNetwork
 
 
 async def fetch_mask_certificates(

@@ -14,8 +14,8 @@ from blockfed.protocol.witnesses import (
     RecoveryStatus,
     WitnessReport,
 )
+from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.service import Coordinator
-from blockfed.server.coordinator.witnesses import WitnessTable
 from blockfed.transport.leader import REPORT_TIMEOUT_SECONDS
 
 

@@ -17,7 +17,7 @@ from blockfed.protocol.relay import (
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Router
 from blockfed.protocol.sites import MAX_POLL_SECONDS
 from blockfed.server.metadata.leadership import Election
-from blockfed.transport import framing
+from blockfed.transport.http import framing
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR
 
 # The caller's own timeout comes first: its disconnection cancels the handler.

@@ -26,9 +26,9 @@ from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
 from blockfed.protocol.sites import ChunkRequest, SequenceId
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.revocation import check_revocation
+from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.service import Coordinator
-from blockfed.server.coordinator.state import INCARNATION_PREFIX, STATE_KEY, ClusterState
-from blockfed.server.coordinator.witnesses import WitnessTable
+from blockfed.server.coordinator.state.records import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
@@ -60,7 +60,7 @@ logger = logging.getLogger(__name__)
 class _VoteJob:
     """The work for the newest vote request. It continues after the coordinator stops waiting."""
 
-    stamp: SequenceId
+    sequence_id: SequenceId
     number: int
     task: asyncio.Task[RequestError | None]
 
@@ -269,12 +269,12 @@ class Replica:
                 await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
 
     async def _handle_vote_request(self, _: Peer, request: VoteRequest) -> Vote:
-        if self._vote_job and request.stamp < self._vote_job.stamp:
+        if self._vote_job and request.sequence_id < self._vote_job.sequence_id:
             raise RequestError(ErrorCode.STALE_COMMAND, f"{self.name} has a newer candidate")
-        if self._vote_job is None or request.stamp > self._vote_job.stamp:
+        if self._vote_job is None or request.sequence_id > self._vote_job.sequence_id:
             previous_task = self._vote_job.task if self._vote_job else None
             task = asyncio.create_task(self._store_candidate(request, previous_task))
-            self._vote_job = _VoteJob(request.stamp, request.record.manifest.number, task)
+            self._vote_job = _VoteJob(request.sequence_id, request.record.manifest.number, task)
             task.add_done_callback(lambda _: self._request_maintenance())
             task.add_done_callback(lambda _: self._update_throttle())
             self._update_throttle()

@@ -18,8 +18,8 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Routing
-from blockfed.server.coordinator.history import MissingRecordError
-from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.state.history import MissingRecordError
+from blockfed.server.coordinator.state.records import ClusterState
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.history import History
 from blockfed.server.replica.record_store import RecordStore

@@ -33,17 +33,23 @@ class Accumulators:
             raise RequestError(ErrorCode.MISSING_STATE, detail)
         return total
 
-    def list_chunks(self, heads: LastBatchIds) -> Iterable[int]:
-        return (index for index, batch_id in self._values if self._is_head(index, batch_id, heads))
+    def list_chunks(self, last_batch_ids: LastBatchIds) -> Iterable[int]:
+        return (
+            index
+            for index, batch_id in self._values
+            if self._is_last_batch(index, batch_id, last_batch_ids)
+        )
 
     def remove_obsolete(self, command: Reconcile) -> None:
         self._values = {
             (index, batch_id): total
             for (index, batch_id), total in self._values.items()
-            if batch_id > command.stamp
+            if batch_id > command.sequence_id
             or batch_id == command.open_batch_id
-            or self._is_head(index, batch_id, command.heads)
+            or self._is_last_batch(index, batch_id, command.last_batch_ids)
         }
 
-    def _is_head(self, chunk_index: int, batch_id: SequenceId, heads: LastBatchIds) -> bool:
-        return heads.get(self._layout.chunks[chunk_index].block) == batch_id
+    def _is_last_batch(
+        self, chunk_index: int, batch_id: SequenceId, last_batch_ids: LastBatchIds
+    ) -> bool:
+        return last_batch_ids.get(self._layout.chunks[chunk_index].block) == batch_id

@@ -58,7 +58,7 @@ class Finalizer:
         if missing := set(digests) - payloads.keys():
             raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
         accumulators = {
-            chunk.index: self._accumulators.get_values(chunk, command.heads[chunk.block])
+            chunk.index: self._accumulators.get_values(chunk, command.last_batch_ids[chunk.block])
             for chunk in chunks
             if chunk.index not in results
         }
@@ -123,7 +123,7 @@ def _list_inputs(
     total_weight = _select_weights(command, chunk)[chunk.block]
     old = command.owned_chunks[chunk.index]
     optimizer = settings.model_dump() if (settings := command.optimizers.get(chunk.block)) else {}
-    return old, command.heads[chunk.block], total_weight, command.step_encoding, optimizer
+    return old, command.last_batch_ids[chunk.block], total_weight, command.step_encoding, optimizer
 
 
 def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_count: int) -> _Result:

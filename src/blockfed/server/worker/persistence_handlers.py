@@ -76,7 +76,7 @@ class PersistenceHandlers:
         while True:
             await self._mirror_failed.wait()
             if (shard := self._state.shard) and (mirror := self._state.mirror):
-                request = Command(stamp=shard.id, worker_id=mirror.worker_id)
+                request = Command(sequence_id=shard.id, worker_id=mirror.worker_id)
                 try:
                     await self._network.upload(
                         mirror.address,

@@ -203,11 +203,13 @@ class Worker:
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:
         self._state.fence_command(command)
-        return ChunkIndexes(chunk_indexes=tuple(self._accumulators.list_chunks(command.heads)))
+        return ChunkIndexes(
+            chunk_indexes=tuple(self._accumulators.list_chunks(command.last_batch_ids))
+        )
 
     async def _assign_shard(self, _: Peer, command: workers.Assign) -> Empty:
         self._state.fence_command(command)
-        if self._state.shard and command.stamp < self._state.shard.id:
+        if self._state.shard and command.sequence_id < self._state.shard.id:
             raise RequestError(ErrorCode.STALE_COMMAND, "a newer assignment is in force")
         self._layout.set_extensions(command.extensions)
         shard = Shard(
@@ -256,7 +258,7 @@ class Worker:
         self._state.fence_command(command)
         while header := await frames.read_header():
             values = view_values(await frames.read_payload())
-            self._accumulators.store_values(header.index, command.stamp, values)
+            self._accumulators.store_values(header.index, command.sequence_id, values)
         return Empty()
 
     async def _read_accumulators(
@@ -266,5 +268,8 @@ class Worker:
         for index in request.chunk_indexes:
             chunk = self._layout.chunks[index]
             yield Frame(
-                index, view_bytes(self._accumulators.get_values(chunk, request.heads[chunk.block]))
+                index,
+                view_bytes(
+                    self._accumulators.get_values(chunk, request.last_batch_ids[chunk.block])
+                ),
             )

@@ -51,7 +51,7 @@ class Shard:
         accumulators: Accumulators,
         sum_encoding: Encoding,
     ) -> None:
-        self.id = assignment.stamp
+        self.id = assignment.sequence_id
         chunks = (layout.chunks[index] for index in assignment.owned_chunks)
         self.chunks = {c.index: c for c in chunks if c.kind is not TensorKind.CONSTANT}
         self._assignment = assignment
@@ -87,7 +87,7 @@ class Shard:
             async for _ in frames:
                 pass
             return
-        request = Command(stamp=command.stamp, worker_id=backup.worker_id)
+        request = Command(sequence_id=command.sequence_id, worker_id=backup.worker_id)
         with _convert_peer_errors(backup):
             await self._network.upload(
                 backup.address, BACK_UP_ACCUMULATORS, request, frames, self.peer_timeout
@@ -115,7 +115,7 @@ class Shard:
 
     async def _read_partial_sums(self, command: Fold, delegate: WorkerInfo) -> dict[int, Payload]:
         request = ReadPartialSums(
-            stamp=command.stamp,
+            sequence_id=command.sequence_id,
             worker_id=delegate.worker_id,
             assignment_id=self.id,
             members=tuple(
@@ -154,16 +154,16 @@ class Shard:
             elif total is None:  # every chunk of a block has an accumulator at the block's head
                 is_wide = command.has_wide_sums and chunk.can_be_wide  # or it would narrow the sum
                 total = WeightedSum(np.zeros(chunk.value_count * (1 + is_wide), np.float32), 0)
-            self._accumulators.store_sum(chunk.index, command.stamp, total)
+            self._accumulators.store_sum(chunk.index, command.sequence_id, total)
             yield Frame(chunk.index, view_bytes(total.values))
             await asyncio.sleep(0)
 
     async def _copy_accumulators(self, source: AccumulatorSource) -> None:
-        heads = self._assignment.heads
+        last_batch_ids = self._assignment.last_batch_ids
         request = ReadAccumulators(
-            stamp=self.id,
+            sequence_id=self.id,
             worker_id=source.worker.worker_id,
-            heads=heads,
+            last_batch_ids=last_batch_ids,
             chunk_indexes=source.chunk_indexes,
         )
         with _convert_peer_errors(source.worker):
@@ -171,7 +171,7 @@ class Shard:
                 source.worker.address, READ_ACCUMULATORS, request, self.peer_timeout
             ) as frames:
                 while header := await frames.read_header():
-                    batch_id = heads[self._layout.chunks[header.index].block]
+                    batch_id = last_batch_ids[self._layout.chunks[header.index].block]
                     values = view_values(await frames.read_payload())
                     self._accumulators.store_values(header.index, batch_id, values)
 

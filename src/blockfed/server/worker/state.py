@@ -24,19 +24,19 @@ class WorkerState:
         self.attestation: Attestation | None = None  # of the highest version
         self._epoch = 0
         self._reconciled_at = -math.inf
-        # A grant below this stamp is valid only if it is among the live IDs.
-        self._live_stamp = SequenceId(0, 0)
+        # A grant below this sequence ID is valid only if it is among the live IDs.
+        self._live_sequence_id = SequenceId(0, 0)
         self._live_upload_ids: frozenset[SequenceId] = frozenset()
 
     def record_reconcile(self, command: Reconcile) -> bool:
         """Return False, and change nothing, unless `command` is the newest one."""
-        if self.reconcile and command.stamp <= self.reconcile.stamp:
+        if self.reconcile and command.sequence_id <= self.reconcile.sequence_id:
             return False
         self.reconcile, self._reconciled_at = command, get_monotonic_time()
         if command.attestation.supersedes(self.attestation):
             self.attestation = command.attestation
         if command.live_upload_ids is not None:
-            self._live_stamp = command.stamp
+            self._live_sequence_id = command.sequence_id
             self._live_upload_ids = frozenset(command.live_upload_ids)
         return True
 
@@ -58,20 +58,20 @@ class WorkerState:
         return self.reconcile.grant_key
 
     def is_upload_obsolete(self, upload_id: SequenceId) -> bool:
-        return upload_id < self._live_stamp and upload_id not in self._live_upload_ids
+        return upload_id < self._live_sequence_id and upload_id not in self._live_upload_ids
 
     def is_persisted_obsolete(self, persisted_id: SequenceId) -> bool:
-        if self.reconcile is None or persisted_id > self.reconcile.stamp:
+        if self.reconcile is None or persisted_id > self.reconcile.sequence_id:
             return False
         return persisted_id not in self.reconcile.persisted_id_set
 
     def fence_command(self, command: Command) -> None:
         if command.worker_id != self.info.worker_id:
             raise RequestError(ErrorCode.STALE_COMMAND, "the command is for an earlier process")
-        if command.stamp.epoch < self._epoch:
-            detail = f"epoch {command.stamp.epoch} is older than epoch {self._epoch}"
+        if command.sequence_id.epoch < self._epoch:
+            detail = f"epoch {command.sequence_id.epoch} is older than epoch {self._epoch}"
             raise RequestError(ErrorCode.STALE_COMMAND, detail)
-        self._epoch = command.stamp.epoch
+        self._epoch = command.sequence_id.epoch
 
     def get_shard(self, command: ShardCommand) -> Shard:
         self.fence_command(command)

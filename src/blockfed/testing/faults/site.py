@@ -16,8 +16,8 @@ import numpy as np
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.version_cache import Version
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
-from blockfed.site import persistence
 from blockfed.site.client import Client, Submission
+from blockfed.site.submission import persistence
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.files import write_file_durably
 from blockfed.testing.faults.plan import RunDirectory

@@ -29,7 +29,7 @@ from blockfed.testing.history.events import (
 )
 from blockfed.testing.history.probe import PRIVATE_BLOCK
 from blockfed.testing.record import RecordReader
-from blockfed.transport import limit_estimate
+from blockfed.transport.links import limit_estimate
 
 # Relative frequencies. With "offline" the site closes its client once it is accepted. With
 # "prefetch" it waits for the next version before its outcome.

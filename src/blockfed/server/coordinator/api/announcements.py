@@ -4,9 +4,9 @@ from blockfed.protocol.announcements import Adoption, Announcement, SelfRenewal
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer, Role
-from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.state.records import ClusterState
 
 
 async def get_announcement(context: LeaderContext, peer: Peer, _: Empty) -> Announcement:

@@ -6,7 +6,7 @@ from blockfed.protocol.budget import MAX_JOB_COUNT, PAGE_JOB_COUNT, Charges
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state import BUDGET_PREFIX
+from blockfed.server.coordinator.state.records import BUDGET_PREFIX
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 
 

@@ -21,9 +21,9 @@ from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CLOCK_SKEW_ALLOWANCE, CertificateAuthority
 from blockfed.security.renewal import RENEWAL_MARGIN
 from blockfed.security.revocation import build_replaced_key_error
-from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state import RENEWAL_COMMAND, ClusterState
+from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.state.records import RENEWAL_COMMAND, ClusterState
 from blockfed.transport.tls import compute_key_id
 
 MAX_EARLY_RENEWALS = 2  # each replaced key stays in the cluster's state until it expires

@@ -4,10 +4,13 @@ from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.operators import Progress, RollbackRequest, VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import POLL_SECONDS
-from blockfed.server.coordinator.audit import build_action
-from blockfed.server.coordinator.commit import list_rollback_sources
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.extension import find_committed_extension, validate_extension
+from blockfed.server.coordinator.rounds.commit import list_rollback_sources
+from blockfed.server.coordinator.rounds.extension import (
+    find_committed_extension,
+    validate_extension,
+)
+from blockfed.server.coordinator.state.audit import build_action
 
 
 async def close_round(context: LeaderContext, peer: Peer, request: VersionNumber) -> Progress:
@@ -17,7 +20,7 @@ async def close_round(context: LeaderContext, peer: Peer, request: VersionNumber
         schedule = context.schedule  # of this round, even if it commits during the write
         await context.state_store.log_request(build_action(peer, "round close", number=number))
         schedule.is_close_requested = True
-        context.driver_signal.notify()
+        context.scheduler_signal.notify()
     is_committed = await _wait_for_version(context, number)
     is_closed = is_committed and _skip_extensions(context, number) == number
     return Progress(number=number if is_closed else None)

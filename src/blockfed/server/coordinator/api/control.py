@@ -12,19 +12,19 @@ from blockfed.protocol.control import (
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.versioning import PROTOCOL_VERSION
-from blockfed.server.coordinator import state as keys
-from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.encodings import validate_encodings
-from blockfed.server.coordinator.observations import CLUSTER_SHARD_KEY
-from blockfed.server.coordinator.optimizer_resets import RESET_ARGUMENT
-from blockfed.server.coordinator.retention import apply_retention
-from blockfed.server.coordinator.settings import (
+from blockfed.server.coordinator.rounds.optimizer_resets import RESET_ARGUMENT
+from blockfed.server.coordinator.state import records as keys
+from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.state.observations import CLUSTER_SHARD_KEY
+from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.state.retention import apply_retention
+from blockfed.server.coordinator.state.settings import (
     apply_change,
     resolve_mixed_threshold,
     validate_optimizers,
 )
-from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.updates.encodings import validate_encodings
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 
@@ -47,7 +47,7 @@ async def set_paused(context: LeaderContext, peer: Peer, request: PauseRequest) 
     await context.state_store.change_state(
         lambda old: old.replace(is_paused=request.is_paused), action
     )
-    context.driver_signal.notify()
+    context.scheduler_signal.notify()
     return Empty()
 
 

@@ -17,8 +17,8 @@ from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.history import MissingRecordError
-from blockfed.server.coordinator.state_store import StateStore, serialize_requests
+from blockfed.server.coordinator.state.history import MissingRecordError
+from blockfed.server.coordinator.state.state_store import StateStore, serialize_requests
 
 MAX_VALUES_PER_ROUND = 256  # for each site
 REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order

@@ -25,9 +25,9 @@ from blockfed.protocol.membership import (
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import POLL_SECONDS
 from blockfed.security.revocation import list_previous_ids
-from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.state.records import ClusterState
 
 REVOCATION_POLL_SECONDS = 0.05
 
@@ -109,7 +109,7 @@ async def revoke_sites(context: LeaderContext, peer: Peer, request: SiteNames) -
         if upload := context.uploads.by_site.get(name):
             context.uploads.remove_upload(upload)
     context.publish_changes(names)
-    context.driver_signal.notify()
+    context.scheduler_signal.notify()
     for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
         if not (accepted_names := list_accepted_names()):
             return result

@@ -6,9 +6,9 @@ from blockfed.protocol.control import NamingRequest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.protocol.sites import VersionNames
-from blockfed.server.coordinator.audit import build_action
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state import ClusterState
+from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.state.records import ClusterState
 
 MAX_NAME_COUNT = 200
 NAME_PATTERN = re.compile(r"(?![0-9]+$)[A-Za-z0-9][A-Za-z0-9._-]{0,63}")

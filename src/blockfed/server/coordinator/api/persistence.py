@@ -10,10 +10,10 @@ from blockfed.protocol.sites import Declaration, GrantClaims, UpdateState, Uploa
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.api.updates import avoid_workers
 from blockfed.server.coordinator.context import MIN_COMMAND_BYTES_PER_SECOND, LeaderContext
-from blockfed.server.coordinator.copies import restore_copies
-from blockfed.server.coordinator.inventory import locate_chunks
-from blockfed.server.coordinator.masked_round import ensure_weight_capacity
-from blockfed.server.coordinator.persisted import PersistedUpdate, Transfer
+from blockfed.server.coordinator.masking.masked_round import ensure_weight_capacity
+from blockfed.server.coordinator.persistence.copies import restore_copies
+from blockfed.server.coordinator.persistence.inventory import locate_chunks
+from blockfed.server.coordinator.persistence.persisted import PersistedUpdate, Transfer
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
@@ -44,7 +44,7 @@ async def persist_update(
         site=site.name,
         credential_id=site.credential_id,
         declaration=declaration,
-        persisted_id=context.issue_stamp(),
+        persisted_id=context.issue_sequence_id(),
     )
     transfer, poll_seconds = context.persisted.transfers.get(update.key), request.poll_seconds
     if transfer is None:

@@ -18,8 +18,8 @@ from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Network, Peer
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.example_threshold import Cohort, find_smallest_cohorts
-from blockfed.server.coordinator.state import CAPACITY_COMMAND
+from blockfed.server.coordinator.rounds.example_threshold import Cohort, find_smallest_cohorts
+from blockfed.server.coordinator.state.records import CAPACITY_COMMAND
 
 REPLICA_STATUS_TIMEOUT_SECONDS = 1
 LOST_WORKER_ALERT_SECONDS = 7 * 86_400

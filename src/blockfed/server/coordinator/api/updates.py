@@ -15,11 +15,14 @@ from blockfed.protocol.sites import (
     UpdateStatus,
     UploadPlan,
 )
-from blockfed.server.coordinator.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.masked_round import ensure_weight_capacity, find_envelope_faults
-from blockfed.server.coordinator.precedence import has_earlier_update
-from blockfed.server.coordinator.uploads import PendingUpload
+from blockfed.server.coordinator.masking.masked_round import (
+    ensure_weight_capacity,
+    find_envelope_faults,
+)
+from blockfed.server.coordinator.updates.admission import ABSENT_SITE_SECONDS
+from blockfed.server.coordinator.updates.update_order import has_earlier_update
+from blockfed.server.coordinator.updates.uploads import PendingUpload
 
 REPLACEMENT_TIMEOUT_SECONDS = 2
 ADMISSION_TIMEOUT_SECONDS = 0.25
@@ -161,7 +164,7 @@ def _advance_upload(
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
         context.completion_limiter.acquire_units(upload.site)
         upload.completion, upload.completed_at = completion, now
-        context.driver_signal.notify()
+        context.scheduler_signal.notify()
     if upload.completion:
         return UpdateStatus(state=UpdateState.COMPLETE)
     # A stall check sets neither field. A different routing would make it abort the upload.

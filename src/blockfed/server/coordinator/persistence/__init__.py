@@ -1,0 +1,1 @@
+"""The updates that exited sites have left on the workers' disks."""

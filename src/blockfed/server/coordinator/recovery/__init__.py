@@ -1,0 +1,1 @@
+"""Lost data, restores, and a leader that cannot serve."""

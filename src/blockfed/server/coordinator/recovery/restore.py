@@ -1,0 +1,102 @@
+"""Lets a cluster with an empty etcd continue from a restored backup."""
+
+import time
+from collections.abc import Iterable, Sequence
+
+from blockfed.model.evaluation import Evaluations
+from blockfed.model.ledger import Action
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.control import GET_RESTORE_POINT
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import GET_REVOCATIONS, SiteRecord, SiteState
+from blockfed.protocol.rpc import Address, Empty, Network
+from blockfed.server.coordinator.rounds.optimizer_resets import (
+    clear_optimizer_state,
+    list_reset_blocks,
+)
+from blockfed.server.coordinator.state.audit import append_actions
+from blockfed.server.coordinator.state.records import STATE_KEY, ClusterState
+from blockfed.server.metadata.leadership import Leadership, LeadershipLostError
+from blockfed.server.metadata.messages import split_puts
+from blockfed.server.metadata.store import Transaction
+from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
+
+# The workers' files have the epochs of the lost history in their names, and a worker deletes only
+# what is older than the leader's epoch. So a restored cluster's epochs start at the Unix time in
+# microseconds, which also exceeds those after an earlier restore.
+MIN_RESTORED_EPOCH = 10**15
+
+
+async def load_restore_point(
+    network: Network, replicas: Sequence[Address], leadership: Leadership
+) -> ClusterState | None:
+    """Write every key of the restore point but the state, and return the state.
+
+    Only one replica holds it, so every replica must answer.
+    """
+    snapshots = {}
+    for address in replicas:
+        snapshot = await network.call(address, GET_RESTORE_POINT, Empty(), CALL_TIMEOUT_SECONDS)
+        if snapshot.values:
+            snapshots[address.node] = snapshot
+    if not snapshots:
+        return None
+    snapshot, *others = snapshots.values()
+    if any(other != snapshot for other in others):
+        detail = f"{list(snapshots)} have different restore points; empty `data/` on all but one"
+        raise LeadershipLostError(detail)
+    if leadership.epoch < MIN_RESTORED_EPOCH:
+        skipped_epoch_count = max(MIN_RESTORED_EPOCH, time.time_ns() // 1000)
+        await leadership.end_term(Transaction(), skipped_epoch_count)
+    puts = {key: value.encode() for key, value in snapshot.values.items() if key != STATE_KEY}
+    for transaction in split_puts(puts):
+        await leadership.write_transaction(transaction)
+    state = ClusterState.decode(snapshot.values[STATE_KEY])
+    return await _add_later_revocations(network, replicas, state)
+
+
+async def _add_later_revocations(
+    network: Network, replicas: Sequence[Address], state: ClusterState
+) -> ClusterState:
+    for address in replicas:
+        try:
+            revocations = await network.call(
+                address, GET_REVOCATIONS, Empty(), CALL_TIMEOUT_SECONDS
+            )
+        except RequestError as error:
+            if error.code is not ErrorCode.NOT_FOUND:  # else release 0.2.0, which stores none
+                raise
+        else:
+            state = state.add_revocations(revocations, time.time())
+    return state
+
+
+def expire_invitations(sites: Iterable[SiteRecord]) -> list[SiteRecord]:
+    """Return the invited `sites` with expired tokens, which a lost history may have used."""
+    return [s.replace(invitation_expires_at=0) for s in sites if s.state is SiteState.INVITED]
+
+
+def build_successor(
+    parent: VersionRecord,
+    restored_number: int,
+    actions: Sequence[Action],
+    feature_level: int,
+    evaluations: Evaluations | None = None,
+) -> VersionRecord:
+    """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
+    manifest = parent.manifest
+    blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
+    blocks = clear_optimizer_state(blocks, list_reset_blocks(actions))
+    ledger = parent.ledger.build_successor(keep_holds=feature_level >= 3).replace(
+        evaluations=evaluations or parent.ledger.evaluations.build_successor(manifest.number + 1)
+    )
+    ledger = append_actions(ledger, parent, actions)
+    return VersionRecord.build(
+        parent.id,
+        manifest.schema_digest,
+        blocks,
+        ledger,
+        time.time(),
+        restored_number,
+        manifest.extensions,
+    )

@@ -1,0 +1,287 @@
+"""The open round, and every decision about it, as pure functions of recorded state."""
+
+import copy
+import logging
+import math
+from collections import Counter, defaultdict
+from collections.abc import Collection, Mapping
+from typing import Self
+
+from pydantic_core import to_json
+
+from blockfed.aggregation.weights import compute_weight_factor
+from blockfed.model.capacity import MAX_METRIC_BYTES
+from blockfed.model.config import Settings
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
+from blockfed.model.record import Digest
+from blockfed.model.schema import TensorKind, format_names
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.masks import Envelope, SectionId
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.sites import (
+    MAX_EXAMPLE_COUNT,
+    Declaration,
+    Refusal,
+    build_refusal,
+    select_refusal,
+)
+from blockfed.protocol.workers import LastBatchIds
+from blockfed.server.coordinator.rounds.metrics import average_training_metrics
+from blockfed.server.coordinator.state.records import BatchRecord, ClusterState
+from blockfed.server.coordinator.updates.encodings import check_upload_encoding
+from blockfed.server.coordinator.updates.guard import OutlierFilter
+
+Norms = Mapping[str, float]  # by block
+
+logger = logging.getLogger(__name__)
+
+
+class OpenRound:
+    """The round that builds on `parent`. Its content is exactly its recorded batches."""
+
+    def __init__(self, layout: Layout, parent: VersionRecord) -> None:
+        self.layout = layout
+        self.parent = parent
+        self.number = parent.manifest.number + 1
+        self.batch_count = 0
+        self.updates: dict[str, AcceptedUpdate] = {}  # by site
+        self.refused_updates: dict[str, AcceptedUpdate] = {}  # each site's last one
+        self.checksums: dict[str, int] = {}  # of `updates`, unless accepted below feature level 3
+        self.last_batch_ids: LastBatchIds = {}
+        self.contributor_counts: Counter[str] = Counter()
+        self.guard = OutlierFilter(layout, parent.ledger)
+        self._metric_bytes = 0
+        # With secure aggregation. After the seal, `updates` has the members that are folded.
+        self.envelopes: dict[str, Envelope] = {}  # by site
+        self.sealed_updates: dict[str, AcceptedUpdate] = {}
+        self.sealed_sections: tuple[SectionId, ...] = ()
+
+    @property
+    def is_sealed(self) -> bool:
+        """Whether etcd has fixed the members, whose mask sums may then have been released."""
+        return bool(self.sealed_sections)
+
+    @property
+    def has_lost_updates(self) -> bool:
+        return len(self.updates) < len(self.sealed_updates)
+
+    def has_sealed_update(self, site: str, declaration: Declaration) -> bool:
+        """Return whether `declaration` is a member's. No rule refuses it after the seal."""
+        update = self.sealed_updates.get(site)
+        return (
+            update is not None
+            and declaration.update_id == update.update_id
+            and declaration.envelope == self.envelopes[site]
+            and declaration.encoding == update.encoding
+            and declaration.example_counts == update.example_counts
+            and declaration.buffer_only_blocks == update.buffer_only_blocks
+        )
+
+    def compute_age(self, base_number: int) -> int:
+        """Return the rounds since a version. An extension must not expire the updates in flight."""
+        extension_count = sum(e.version_number > base_number for e in self.layout.extensions)
+        return self.number - 1 - base_number - extension_count
+
+    def can_accept_update(self, site: str, declaration: Declaration) -> bool:
+        """Return False if the update must wait for the next round."""
+        return not self.is_sealed or self.has_sealed_update(site, declaration)
+
+    def append_batch(self, batch: BatchRecord) -> None:
+        self.batch_count += 1
+        self.checksums.update(batch.checksums)
+        self.envelopes.update(batch.envelopes)
+        if batch.sealed_sections:
+            self.sealed_updates, self.sealed_sections = dict(self.updates), batch.sealed_sections
+        if batch.discards_accumulators:
+            self.updates, self.last_batch_ids = {}, {}
+        for update in batch.updates:
+            self.updates[update.site] = update
+            self.last_batch_ids = self.last_batch_ids | dict.fromkeys(
+                update.example_counts, batch.batch_id
+            )
+            if self.is_sealed:
+                continue
+            self.contributor_counts.update(update.example_counts.keys())
+            self._metric_bytes += len(to_json(update.metrics))
+        self.refused_updates.update((update.site, update) for update in batch.refused_updates)
+
+    def copy_content(self) -> Self:
+        """Return a copy whose updates later batches do not change."""
+        result = copy.copy(self)
+        result.updates = dict(self.sealed_updates or self.updates)
+        result.refused_updates = dict(self.refused_updates)
+        result.contributor_counts = self.contributor_counts.copy()
+        return result
+
+    def check_declaration(
+        self,
+        state: ClusterState,
+        site: SiteRecord,
+        declaration: Declaration,
+        base_digest: Digest | None,
+    ) -> Refusal | None:
+        """Return the first fault, in order of precedence, that needs no tensor to be found."""
+        return self._check_base(state, site, declaration, base_digest) or select_refusal(
+            [
+                self._check_block_names(declaration),
+                check_upload_encoding(self.layout, state, declaration),
+                self._check_blocks(site, declaration.example_counts),
+            ]
+        )
+
+    def build_accepted_update(
+        self, site: SiteRecord, declaration: Declaration, norms: Norms, buffer_norms: Norms
+    ) -> AcceptedUpdate:
+        staleness = self.number - 1 - declaration.base.number
+        metrics = declaration.metrics
+        if metrics and self._metric_bytes >= MAX_METRIC_BYTES:
+            logger.warning(
+                "the update of site %s counts without its metrics: round %d has %d bytes of them",
+                site.name,
+                self.number,
+                self._metric_bytes,
+            )
+            metrics = {}
+        sections = declaration.envelope.header.sections if declaration.envelope else ()
+        return AcceptedUpdate(
+            site=site.name,
+            update_id=declaration.update_id,
+            base_version=declaration.base.number,
+            example_counts=declaration.example_counts,
+            weight_factor=compute_weight_factor(site.weight_multiplier, staleness),
+            norms=dict(norms),
+            metrics=metrics,
+            buffer_norms=dict(buffer_norms),
+            step_count=declaration.step_count,
+            buffer_only_blocks=declaration.buffer_only_blocks,
+            trained_counts=declaration.trained_counts,
+            unchanged_mask=declaration.unchanged_mask,
+            encoding=declaration.encoding or self.layout.schema.encodings.upload,
+            applied_weights={section.block: section.weight for section in sections},
+        )
+
+    def compute_total_weights(
+        self, settings: Settings, kind: TensorKind = TensorKind.BUFFER
+    ) -> dict[str, float]:
+        """Return the denominator of each block whose tensors of `kind` have K contributors.
+
+        Every contributor to a block contributes to its buffers. Frozen blocks are omitted.
+        """
+        weights: dict[str, list[float]] = defaultdict(list)
+        for update in self.updates.values():
+            for block, weight in update.weights.items():
+                if kind is TensorKind.BUFFER or block not in update.buffer_only_blocks:
+                    weights[block].append(weight)
+        for block in settings.frozen_blocks:
+            weights.pop(block, None)
+        return {
+            block: math.fsum(block_weights)
+            for block, block_weights in weights.items()
+            if len(block_weights) >= settings.get_min_contributors(self.layout.blocks[block].config)
+        }
+
+    def build_ledger(
+        self,
+        step_norms: Norms,
+        parameter_blocks: Collection[str],
+        hold_reasons: Mapping[str, HoldReason],
+    ) -> Ledger:
+        """Return the round's ledger, with the guard's samples of the parent.
+
+        Exactly the blocks in `step_norms` advance: in their buffers only, unless they are also in
+        `parameter_blocks`. A held block that is not in `hold_reasons` has too few contributors.
+        """
+        updates = tuple(self.updates.values())
+        hold_reasons = dict(hold_reasons)
+        trained_blocks = {block for update in updates for block in update.norms}
+        for block in (step_norms.keys() & trained_blocks).difference(parameter_blocks):
+            hold_reasons[block] = HoldReason.TOO_FEW_PARAMETER_CONTRIBUTORS
+        health = {}
+        for block in self.layout.blocks:
+            count = self.contributor_counts[block]
+            if block in step_norms and block not in hold_reasons:
+                health[block] = BlockHealth(contributor_count=count, step_norm=step_norms[block])
+            else:
+                previous = self.parent.ledger.last_round_health.get(block, BlockHealth())
+                health[block] = BlockHealth(
+                    contributor_count=count,
+                    hold_reason=hold_reasons.get(block, HoldReason.TOO_FEW_CONTRIBUTORS),
+                    consecutive_holds=previous.consecutive_holds + 1,
+                )
+        return self.parent.ledger.build_successor(keep_holds=False).replace(
+            updates=updates,
+            blocks=health,
+            metrics=average_training_metrics(self.layout, updates),
+            last_counted_bases=self.parent.ledger.last_counted_bases
+            | {update.site: update.base_version for update in updates},
+        )
+
+    def _check_base(
+        self,
+        state: ClusterState,
+        site: SiteRecord,
+        declaration: Declaration,
+        base_digest: Digest | None,
+    ) -> Refusal | None:
+        base, latest = declaration.base.number, self.number - 1
+        max_staleness = state.settings.rounds.max_staleness
+        age = self.compute_age(base)
+        first_numbers = self.layout.schema.appended_blocks
+        last_counted_base = self.parent.ledger.last_counted_bases.get(site.name, -1)
+        if base > latest or declaration.base.digest != base_digest:
+            reason = RefusalReason.UNKNOWN_BASE_VERSION
+            detail = f"no version {base} with digest {declaration.base.digest} was committed"
+        elif base < state.min_base_version:
+            reason = RefusalReason.BASE_ROLLED_BACK
+            detail = f"base version {base} precedes the rollback at {state.min_base_version}"
+        elif age > max_staleness:
+            reason = RefusalReason.STALE_BASE_VERSION
+            detail = f"base version {base} is {age} rounds old, and {max_staleness=}"
+        elif base <= last_counted_base:
+            reason = RefusalReason.DUPLICATE_UPDATE
+            detail = f"this site was already counted with base version {last_counted_base}"
+        elif names := [b for b in declaration.example_counts if first_numbers.get(b, 0) > base]:
+            reason = RefusalReason.SCHEMA_MISMATCH
+            detail = f"base version {base} has no block {format_names(names)}"
+        else:
+            return None
+        return build_refusal(reason, f"{detail}; train on a newer version")
+
+    def _check_block_names(self, declaration: Declaration) -> Refusal | None:
+        known_names = {block.name for block in self.layout.schema.blocks}
+        if unknown_names := declaration.example_counts.keys() - known_names:
+            detail = f"the model has no block {format_names(unknown_names)}"
+            return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+        for name in set(declaration.buffer_only_blocks):
+            if name in declaration.example_counts and name not in self.layout.blocks:
+                continue  # it is private
+            chunks = self.layout.blocks[name].chunks if name in declaration.example_counts else ()
+            if not any(chunk.kind is TensorKind.BUFFER for chunk in chunks):
+                detail = f"{name!r} of buffer_only_blocks is not a declared block with buffers"
+                return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+        return None
+
+    def _check_blocks(self, site: SiteRecord, example_counts: Mapping[str, int]) -> Refusal | None:
+        if site.is_read_only:
+            detail = f"site {site.name!r} is read-only: it can fetch and evaluate, but not train"
+            return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        for name in example_counts:
+            block = self.layout.blocks.get(name)
+            if block is None:
+                detail = f"block {name!r} is private and is never uploaded"
+                return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+            if not block.is_permitted(site.modalities):
+                detail = (
+                    f"block {name!r} needs the modalities {list(block.config.modalities)}, and "
+                    f"site {site.name!r} is enrolled with {list(site.modalities)}"
+                )
+                return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)
+        if not example_counts:
+            return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, "no block is declared")
+        for name, count in example_counts.items():
+            if not 1 <= count <= MAX_EXAMPLE_COUNT:
+                detail = f"block {name!r} has example count {count}, outside 1..{MAX_EXAMPLE_COUNT}"
+                return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)
+        return None

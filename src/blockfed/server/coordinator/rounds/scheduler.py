@@ -1,0 +1,376 @@
+"""The leader's control loops. One step runs at a time: assign, fold a batch, or commit."""
+
+import asyncio
+import logging
+from typing import NoReturn
+
+from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.model.schema import format_names
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.extension import ExtendRequest
+from blockfed.protocol.rpc import Peer
+from blockfed.protocol.sites import GrantClaims
+from blockfed.security.grants import sign_grant
+from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
+from blockfed.server.coordinator.masking.masked_round import (
+    find_envelope_faults,
+    monitor_mask_service,
+    record_seal,
+    release_mask_sums,
+    run_mask_hints,
+)
+from blockfed.server.coordinator.persistence.copies import run_repairs
+from blockfed.server.coordinator.persistence.replay import monitor_failed_replays, run_replays
+from blockfed.server.coordinator.rounds.commit import (
+    build_rollback,
+    commit_candidate,
+    finalize_round,
+)
+from blockfed.server.coordinator.rounds.extension import commit_extension
+from blockfed.server.coordinator.rounds.optimizer_resets import list_reset_blocks
+from blockfed.server.coordinator.rounds.prefetch import CandidatePrefetcher
+from blockfed.server.coordinator.rounds.seal import RoundSnapshot, seal_round
+from blockfed.server.coordinator.rounds.voiding import refuse_revoked_sites
+from blockfed.server.coordinator.updates.admission import find_expired_uploads
+from blockfed.server.coordinator.updates.batch import run_batch
+from blockfed.server.coordinator.updates.compaction import run_compactions
+from blockfed.server.coordinator.updates.prepare import resume_uploads
+from blockfed.server.coordinator.updates.update_order import remove_overtaking_uploads
+from blockfed.server.coordinator.updates.uploads import PendingUpload, claim_uploads, select_batch
+from blockfed.server.coordinator.workers.assignment import assign_chunks
+from blockfed.server.metadata.leadership import LeadershipLostError
+from blockfed.transport.leader import Backoff
+
+ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
+ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
+# Before accumulators that cannot be copied count as lost. Each machine adds one, as each attempt
+# may suspend only one.
+MAX_ASSIGNMENT_ATTEMPTS = 5
+
+logger = logging.getLogger(__name__)
+
+
+class RoundScheduler:
+    def __init__(self, context: LeaderContext) -> None:
+        self._context = context
+        self._prefetcher = CandidatePrefetcher(context)
+        self._is_assignment_valid = False
+        self._assignment_attempt_count = 0
+        self._workers_seen_at = get_monotonic_time()
+
+    async def run(self) -> NoReturn:
+        """Lead until the term ends, which raises `LeadershipLostError`."""
+        context = self._context
+        try:
+            await run_until_first(
+                context.pool.run(),
+                self._run_steps(),
+                self._run_admission(),
+                run_replays(context),
+                monitor_failed_replays(context),
+                run_repairs(context),
+                *([monitor_mask_service(context, context.masks)] if context.masks else []),
+                run_compactions(context),
+                *(run_mask_hints(context, node) for node in context.federation.mask_nodes),
+            )
+        finally:
+            await self._prefetcher.cancel_vote()
+
+    async def _run_steps(self) -> NoReturn:
+        await self._recover_uploads()
+        backoff = Backoff()
+        while True:
+            try:
+                await self._run_step()
+            except RequestError as error:
+                logger.warning("round %d: %s", self._context.state_store.round.number, error)
+                self._context.record_error(error)
+                await backoff.sleep()
+            else:
+                backoff = Backoff()
+
+    async def _recover_uploads(self) -> None:
+        """Learn from the previous placement's workers which uploads are in progress."""
+        context, placement = self._context, self._context.state_store.placement
+        context.pool.register_workers(placement.workers if placement else ())
+        await context.scheduler_signal.wait_until(
+            lambda: all(member.report for member in context.pool.members.values()),
+            2 * context.federation.cluster.worker_timeout_seconds,
+        )
+        remove_overtaking_uploads(context)
+        context.end_recovery()
+
+    async def _run_step(self) -> None:
+        context = self._context
+        if context.rollback_number is not None:
+            await self._prefetcher.cancel_vote()
+            try:
+                await commit_candidate(
+                    context, await build_rollback(context, context.rollback_number)
+                )
+            finally:
+                context.set_rollback_number(None)  # after a failure, the operator asks again
+            return
+        await refuse_revoked_sites(context)
+        assignment = await self._ensure_assignment()
+        if assignment is None:
+            await self._wait_for_workers()
+            return
+        if context.extension_request:
+            await self._extend_model(*context.extension_request)
+            return
+
+        now = get_monotonic_time()
+        self._evict_unsealed_uploads()
+        self._dissolve_stalled_groups(now)
+        cutoff = self._get_cutoff(now)
+        voter = self._prefetcher
+        context.set_closing(cutoff is not None or (voter.is_voting and voter.is_deadline_near(now)))
+        uploads = self._list_acceptable_uploads()
+        if cutoff is not None:
+            uploads = [upload for upload in uploads if upload.completed_at <= cutoff]
+        elif last_batch_ids := voter.select_last_batch_ids(now):
+            sealed = self._seal_round().restrict_blocks(last_batch_ids)
+            voter.start_vote(last_batch_ids, await self._finalize_round(assignment, sealed))
+            return
+        elif not context.uploads.is_batch_due(context.federation.cluster, now):
+            context.set_activity(
+                f"the sealed updates of {format_names(members)}, which must be resent or replayed"
+                if (members := self._list_missing_members())
+                else "the deadline, or sites that must resend their updates"
+            )
+            timeout = min(TICK_SECONDS, context.federation.cluster.batch_delay_seconds)
+            await context.scheduler_signal.wait(timeout)
+            return
+
+        if batch := select_batch(uploads):
+            with claim_uploads(batch):
+                await self._run_batch(assignment, batch)
+        elif uploads or cutoff is None:  # a compaction has claimed them
+            await context.scheduler_signal.wait(TICK_SECONDS)
+        else:
+            await self._commit_round(assignment)
+
+    def _list_acceptable_uploads(self) -> list[PendingUpload]:
+        can_accept_update = self._context.state_store.round.can_accept_update
+        uploads = self._context.uploads.list_complete_uploads()
+        return [upload for upload in uploads if can_accept_update(upload.site, upload.declaration)]
+
+    def _evict_unsealed_uploads(self) -> None:
+        """While members must resend, the next round's uploads must not fill the staging space."""
+        context, open_round = self._context, self._context.state_store.round
+        for upload in list(context.uploads.by_site.values()) if open_round.has_lost_updates else ():
+            if not open_round.has_sealed_update(upload.site, upload.declaration):
+                context.uploads.remove_upload(upload)
+                context.publish_changes([upload.site])
+
+    async def _run_batch(self, assignment: Assignment, batch: list[PendingUpload]) -> None:
+        context, faults = self._context, {}
+        if context.masks and not context.state_store.round.is_sealed:
+            context.set_activity("the mask service to check a batch's envelopes")
+            envelopes = {upload.site: upload.declaration.envelope for upload in batch}
+            faults = await find_envelope_faults(context, envelopes)
+        self._is_assignment_valid = False  # stays so if a worker fails
+        context.set_activity("the workers to fold a batch of updates")
+        await run_batch(context, assignment, batch, faults)
+        self._is_assignment_valid = True
+
+    def _dissolve_stalled_groups(self, now: float) -> None:
+        """A member that does not resend its missing chunks must not exclude the others."""
+        context, is_closing = self._context, self._get_cutoff(now) is not None
+        timeout = context.federation.cluster.worker_timeout_seconds
+        context.dissolve_groups(
+            group
+            for group in context.uploads.list_groups()
+            if group.is_stalled(now, timeout) or (is_closing and not group.is_complete)
+        )
+
+    def _seal_round(self) -> RoundSnapshot:
+        state_store = self._context.state_store
+        settings, reset_blocks = state_store.state.settings, list_reset_blocks(state_store.actions)
+        return seal_round(state_store.round, settings, state_store.sites, reset_blocks)
+
+    async def _commit_round(self, assignment: Assignment) -> None:
+        context, state_store, sealed = self._context, self._context.state_store, self._seal_round()
+        sites = set(sealed.round.updates)
+        if sealed.round.is_sealed:  # the blocks of a member that is already revoked are held
+            sites &= state_store.sites.keys()
+
+        def is_still_valid() -> bool:
+            """Return False if an operator's command since the seal reopens the round."""
+            revoked_credentials = state_store.state.revoked_credentials
+            return (
+                state_store.state.settings == sealed.settings
+                and list_reset_blocks(state_store.actions) == sealed.reset_blocks
+                and self._get_cutoff(get_monotonic_time()) is not None
+                and sites <= state_store.sites.keys()
+                and not any(
+                    worker.credential_id in revoked_credentials
+                    for worker in assignment.placement.workers
+                )
+            )
+
+        await self._prefetcher.cancel_vote()
+        if context.masks and sealed.buffer_weights:
+            if not sealed.round.is_sealed:
+                await record_seal(context, sealed, is_still_valid)
+                return  # the next step commits, like that of a new leader
+            sealed = await release_mask_sums(context, context.masks, sealed)
+        elif context.masks and not (sealed.round.is_sealed or context.schedule.is_close_requested):
+            # No site can submit without the service, and each version would age their updates.
+            context.set_activity("the mask service, without which no site can submit")
+            await context.masks.fetch_limits()
+            if not is_still_valid():  # the end of an outage restarts the extension
+                return
+        for block, outliers in sealed.outlier_sites.items():
+            logger.warning("the guard holds block %s because of %s", block, format_names(outliers))
+        candidate = await self._finalize_round(assignment, sealed)
+        await commit_candidate(context, candidate, is_still_valid)
+
+    async def _finalize_round(self, assignment: Assignment, sealed: RoundSnapshot) -> VersionRecord:
+        context, self._is_assignment_valid = self._context, False
+        try:
+            candidate = await finalize_round(context, assignment, sealed)
+        except RequestError as error:
+            if error.code is ErrorCode.NO_QUORUM and error.node and context.masks:
+                await context.masks.fetch_limits()  # raises if the service itself is down
+                context.pool.suspend_machine(error.node, str(error))
+            raise
+        self._is_assignment_valid = True
+        return candidate
+
+    def _get_cutoff(self, now: float) -> float | None:
+        state_store = self._context.state_store
+        accepted_sites, is_paused = state_store.round.updates, state_store.state.is_paused
+        is_complete = (
+            state_store.state.settings.rounds.close_when_complete
+            and 0 < len(state_store.training_sites) <= len(accepted_sites)
+            and accepted_sites.keys() >= state_store.training_sites
+        )
+        if members := state_store.round.sealed_updates:  # no other site can be accepted
+            self._context.schedule.restrict_extension(members.keys() & state_store.sites.keys())
+            duration_seconds = state_store.state.settings.rounds.duration_seconds
+            self._context.schedule.limit_duration(duration_seconds)
+            is_paused, is_complete = False, True  # every other update waits for the commit
+        return self._context.schedule.get_cutoff(
+            now,
+            accepted_sites,
+            is_paused=is_paused,
+            is_complete=is_complete,
+            has_returning_member=self._has_returning_member(now),
+        )
+
+    def _list_missing_members(self) -> list[str]:
+        """Return the sealed sites with a voided update in a block that no revocation holds."""
+        open_round, sites = self._context.state_store.round, self._context.state_store.sites
+        if not open_round.has_lost_updates:
+            return []
+        members = open_round.sealed_updates
+        revoked_sites = members.keys() - sites.keys()
+        held_blocks = {block for site in revoked_sites for block in members[site].example_counts}
+        return [
+            site
+            for site, update in members.items()
+            if site not in open_round.updates and not held_blocks.issuperset(update.example_counts)
+        ]
+
+    def _has_returning_member(self, now: float) -> bool:
+        """Return whether a voided update of a sealed round is being resent, or is persisted."""
+        context, open_round = self._context, self._context.state_store.round
+        timeout = context.federation.cluster.upload_stall_seconds
+        for site in self._list_missing_members():
+            declarations = [u.declaration for u in context.persisted.list_site_updates(site)]
+            if (upload := context.uploads.by_site.get(site)) and now - upload.active_at < timeout:
+                declarations.append(upload.declaration)
+            if any(open_round.has_sealed_update(site, d) for d in declarations):
+                return True
+        return False
+
+    async def _ensure_assignment(self) -> Assignment | None:
+        """Return an assignment to exactly the eligible workers, or None if there is no worker."""
+        context, old = self._context, self._context.assignment
+        worker_ids = {worker.worker_id for worker in context.pool.list_eligible_workers()}
+        weights = old.balancer.take_weights(get_monotonic_time()) if old else None
+        if context.uploads.by_site or context.state_store.round.updates:
+            weights = None  # a move would cost resent chunks, or copies of accumulators
+        is_current = old and self._is_assignment_valid and old.placement.worker_ids == worker_ids
+        if is_current and not weights:
+            self._workers_seen_at = get_monotonic_time()
+            return old
+        self._is_assignment_valid = False
+        new = None
+        if worker_ids:
+            self._workers_seen_at = get_monotonic_time()
+            self._assignment_attempt_count += 1
+            machine_count = len({member.info.machine for member in context.pool.members.values()})
+            may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS + machine_count
+            context.set_activity("the workers to take over chunks and their accumulators")
+            manifest = context.state_store.round.parent.manifest
+            new = await assign_chunks(context, manifest, weights, may_copy=may_copy)
+        self._assignment_attempt_count = 0
+        if new:
+            await resume_uploads(context, new)
+        else:
+            context.set_assignment(None)
+        self._is_assignment_valid = True
+        return new
+
+    async def _extend_model(self, actor: Peer, request: ExtendRequest) -> None:
+        await self._prefetcher.cancel_vote()
+        self._is_assignment_valid = False  # stays so if the extension is not committed
+        try:
+            await commit_extension(self._context, actor, request)
+        finally:
+            self._context.set_extension_request(None)  # after a failure, the operator asks again
+        self._is_assignment_valid, self._prefetcher = True, CandidatePrefetcher(self._context)
+
+    async def _wait_for_workers(self) -> None:
+        context = self._context
+        timeout = 2 * context.federation.cluster.worker_timeout_seconds
+        if get_monotonic_time() - self._workers_seen_at > timeout:
+            raise LeadershipLostError("no worker is reachable; another replica may reach them")
+        context.set_activity("a worker: none is reachable")
+        await context.scheduler_signal.wait(TICK_SECONDS)
+
+    async def _run_admission(self) -> NoReturn:
+        while True:
+            scaled_seconds = ADMISSION_SECONDS_PER_UPLOAD * len(self._context.uploads.by_site)
+            await asyncio.sleep(max(ADMISSION_INTERVAL_SECONDS, scaled_seconds))
+            if self._context.assignment:
+                self._admit_uploads(self._context.assignment)
+            self._prioritize_late_fold()
+            await self._context.admission_signal.wait(TICK_SECONDS)
+
+    def _prioritize_late_fold(self) -> None:
+        """Throttle readers if the deadline passes during a fold, which blocks the next step."""
+        context = self._context
+        is_late = context.open_batch_id and get_monotonic_time() >= context.schedule.deadline
+        if is_late and not context.state_store.state.is_paused:
+            context.set_closing(True)
+
+    def _admit_uploads(self, assignment: Assignment) -> None:
+        context, now, state = self._context, get_monotonic_time(), self._context.state_store.state
+        uploads = context.uploads.by_site.values()
+        reports = [member.report for member in context.pool.members.values() if member.report]
+        use_disks = all(map(context.pool.has_usable_disk, assignment.placement.workers))
+        for upload in assignment.admission.select_uploads(
+            uploads, now, context.schedule.deadline - now, reports, use_disks=use_disks
+        ):
+            claims = GrantClaims(
+                upload_id=context.issue_sequence_id(),
+                site=upload.site,
+                declaration=upload.declaration,
+            )
+            upload.set_grant(sign_grant(claims, state.grant_key), now, is_resumed=False)
+            context.uploads.add_upload(upload)
+            context.site_signals[upload.site].notify()
+        stall_seconds = context.federation.cluster.upload_stall_seconds
+        # Uploads that were admitted to a disk that has since failed can fill the memory and stall.
+        expiry_seconds = 2 * state.settings.rounds.duration_seconds if use_disks else 0
+        expired = find_expired_uploads(uploads, now, stall_seconds, expiry_seconds)
+        expired += assignment.admission.find_excess_uploads(uploads, now, use_disks=use_disks)
+        if expired:
+            for upload in expired:
+                context.uploads.remove_upload(upload)
+            context.publish_changes(upload.site for upload in expired)

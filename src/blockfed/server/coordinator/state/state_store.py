@@ -1,0 +1,549 @@
+"""The state in etcd, mirrored in the leader's memory. Every write goes through here."""
+
+import asyncio
+import functools
+import time
+from collections import Counter
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
+from dataclasses import replace
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+
+from blockfed.concurrency import run_to_completion
+from blockfed.model.config import EncodingSettings, SecureAggregationConfig
+from blockfed.model.evaluation import EvaluationReport
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import Action
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.masks import MaskLimits
+from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
+from blockfed.server.coordinator.masking.envelopes import check_masking
+from blockfed.server.coordinator.masking.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.rounds.round import OpenRound
+from blockfed.server.coordinator.state import records as keys
+from blockfed.server.coordinator.state.acceptances import Acceptance, AcceptanceTable
+from blockfed.server.coordinator.state.audit import list_new_actions
+from blockfed.server.coordinator.state.evaluations import EvaluationHistory
+from blockfed.server.coordinator.state.history import VersionHistory, find_outcome
+from blockfed.server.coordinator.state.lease_timer import LeaseTimer
+from blockfed.server.coordinator.state.multipliers import MultiplierHistory
+from blockfed.server.coordinator.state.records import BatchRecord, ClusterState, RefusalRecord
+from blockfed.server.coordinator.state.refusals import RefusalTable
+from blockfed.server.coordinator.updates.encodings import check_upload_encoding
+from blockfed.server.coordinator.updates.uploads import MAX_BATCH_UPDATES
+from blockfed.server.coordinator.workers.placement import Placement
+from blockfed.server.metadata.leadership import Leadership
+from blockfed.server.metadata.store import MetadataStore, Transaction
+
+# An etcd transaction holds at most 128 operations and 1.5 MiB.
+MAX_REFUSALS_PER_TRANSACTION = 100
+# A new leader extends the deadline only for the voided sites that fit in a state of this size.
+MAX_VOIDED_STATE_BYTES = 1200 << 10
+VOIDED_SITE_BYTES = 67  # the longest name, in a JSON list
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+
+def serialize_calls(
+    method: Callable[Concatenate["StateStore", Parameters], Awaitable[Result]],
+) -> Callable[Concatenate["StateStore", Parameters], Coroutine[Any, Any, Result]]:
+    """Run `method` alone, and to its end even if a disconnecting caller is cancelled."""
+
+    @functools.wraps(method)
+    async def run_serialized(
+        state_store: "StateStore", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Result:
+        async def run_locked() -> Result:
+            async with state_store.lock:
+                return await method(state_store, *args, **kwargs)
+
+        return await run_to_completion(run_locked())
+
+    return run_serialized
+
+
+def serialize_requests(
+    method: Callable[Concatenate["StateStore", Parameters], Awaitable[Result]],
+) -> Callable[Concatenate["StateStore", Parameters], Coroutine[Any, Any, Result]]:
+    """Like `serialize_calls`, for a method that request handlers call any number of times."""
+
+    @functools.wraps(method)
+    async def run_serialized(
+        state_store: "StateStore", /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Result:
+        async def run_locked() -> Result:
+            async with state_store.request_lock, state_store.lock:
+                return await method(state_store, *args, **kwargs)
+
+        return await run_to_completion(run_locked())
+
+    return run_serialized
+
+
+class StateStore:
+    """Memory changes only after etcd has, and each decision is rechecked under the lock."""
+
+    def __init__(
+        self,
+        leadership: Leadership,
+        history: VersionHistory,
+        state: ClusterState,
+        open_round: OpenRound,
+        secure_aggregation: SecureAggregationConfig | None = None,
+    ) -> None:
+        self.lock = asyncio.Lock()
+        # Requests queue here first, so that at most one is ahead of the driver at `lock`.
+        self.request_lock = asyncio.Lock()
+        self._site_request_lock = asyncio.Lock()
+        self.history = history
+        self.lease_timer = LeaseTimer()
+        self.state = state
+        self.round = open_round
+        self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
+        self.evaluation_history = EvaluationHistory(history, self.registry)
+        self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
+        self.training_sites: set[str] = set()  # the enrolled ones that are not read-only
+        self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
+        self.placement: Placement | None = None
+        self.weight_capacity = WeightCapacity()
+        self.refusals = RefusalTable()
+        self.acceptances = AcceptanceTable(leadership)
+        self._multipliers: dict[str, MultiplierHistory] = {}  # by site, with secure aggregation
+        self.actions: list[Action] = []  # those that no committed ledger holds yet
+        self.evaluations: list[EvaluationReport] = []  # likewise
+        self.epoch = leadership.epoch
+        self._leadership = leadership
+        self._secure_aggregation = secure_aggregation
+
+    @classmethod
+    async def load_state(
+        cls,
+        store: MetadataStore,
+        leadership: Leadership,
+        history: VersionHistory,
+        layout: Layout,
+        state: ClusterState,
+        secure_aggregation: SecureAggregationConfig | None,
+    ) -> Self:
+        await history.load_chain(state.latest)
+        latest = await history.read_record(state.latest)
+        open_round = OpenRound(layout.select_extensions(latest.manifest.extensions), latest)
+        for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
+            open_round.append_batch(BatchRecord.decode(value))
+            await asyncio.sleep(0)  # a large round takes longer than the leader timeout
+        state_store = cls(leadership, history, state, open_round, secure_aggregation)
+        site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
+        state_store._index_sites([SiteRecord.decode(value) for value in site_values])
+        refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
+        state_store.refusals.add_records(
+            map(RefusalRecord.decode, refusal_values), open_round.number
+        )
+        state_store.acceptances.load_values(await store.get_prefix(keys.ACCEPTANCE_PREFIX))
+        if secure_aggregation:
+            await state_store._load_weight_capacity(store)
+        state_store._multipliers = {
+            key.removeprefix(keys.MULTIPLIER_PREFIX): MultiplierHistory.decode(value)
+            for key, value in (await store.get_prefix(keys.MULTIPLIER_PREFIX)).items()
+        }
+        actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
+        state_store.actions = list_new_actions(open_round.parent.ledger, actions)
+        report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
+        reports = map(EvaluationReport.decode, report_values)
+        state_store.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
+        if placement_value := await store.get(keys.PLACEMENT_KEY):
+            state_store.placement = Placement.decode(placement_value)
+        return state_store
+
+    async def read_retained_version(self, number: int) -> VersionRecord:
+        self.state.check_retained(number)
+        return await self.history.read_version(number)
+
+    @property
+    def action_count(self) -> int:
+        return self.round.parent.ledger.action_count + len(self.actions)
+
+    @property
+    def encodings(self) -> EncodingSettings:
+        return self.state.settings.get_encodings(self.round.layout.schema.encodings)
+
+    async def look_up_update(self, site: str, declaration: Declaration) -> UpdateStatus | None:
+        """Return the update's recorded state, if it has one at the instant of the return."""
+        while True:
+            open_round = self.round
+            outcome = await find_outcome(self.history, open_round.parent, site, declaration)
+            if outcome:
+                return UpdateStatus(state=UpdateState.COMMITTED, outcome=outcome)
+            if self.round is open_round:
+                break
+        if record := self.refusals.records.get((site, declaration.update_id)):
+            return UpdateStatus(state=UpdateState.REFUSED, refusal=record.refusal)
+        accepted = open_round.updates.get(site)
+        if accepted and accepted.update_id == declaration.update_id:
+            return UpdateStatus(state=UpdateState.ACCEPTED)
+        return None
+
+    def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
+        if self.round.has_sealed_update(site.name, declaration):
+            return None
+        layout, base_number = self.round.layout, declaration.base.number
+        if self.find_acceptance(site.name, declaration):  # later changes do not apply to it
+            refusal = check_upload_encoding(layout, self.state, declaration)
+        else:
+            base_digest = self.history.get_digest(base_number)
+            refusal = self.round.check_declaration(self.state, site, declaration, base_digest)
+        if history := self._multipliers.get(site.name):
+            multiplier = max(site.weight_multiplier, history.get_max_multiplier(base_number))
+            site = site.replace(weight_multiplier=multiplier)
+        return refusal or check_masking(
+            self._secure_aggregation, layout, site, declaration, self.weight_capacity.value
+        )
+
+    def find_acceptance(self, site: str, declaration: Declaration) -> Acceptance | None:
+        """Return the acceptance of a voided update that can still count."""
+        for acceptance in self.list_pending_acceptances(site):
+            if acceptance.matches_declaration(declaration) and (
+                declaration.base.digest == self.history.get_digest(declaration.base.number)
+            ):
+                return acceptance
+        return None
+
+    def list_pending_acceptances(self, site: str) -> list[Acceptance]:
+        acceptances = self.acceptances.list_site_acceptances(site)
+        return list(filter(self.is_acceptance_pending, acceptances))
+
+    def is_acceptance_pending(self, acceptance: Acceptance) -> bool:
+        """Return whether the update can still count. Only a later round can find it stale."""
+        update, open_round = acceptance.update, self.round
+        site, base_number = self.sites.get(update.site), update.base_version
+        return (
+            site is not None
+            and site.credential_id == acceptance.credential_id
+            and (update.site, update.update_id) not in self.refusals.records
+            and base_number >= self.state.min_base_version
+            and base_number > open_round.parent.ledger.last_counted_bases.get(update.site, -1)
+            and (
+                open_round.compute_age(acceptance.round_number - 1) == 0
+                or open_round.compute_age(base_number) <= self.state.settings.rounds.max_staleness
+            )
+        )
+
+    @serialize_requests
+    async def refuse_declaration(
+        self, site: SiteRecord, declaration: Declaration, fault: Refusal | None
+    ) -> None:
+        """Make the declaration's refusal final, unless it has a state or no longer has a fault."""
+        member = self.round.sealed_updates.get(site.name)
+        if member and member.update_id == declaration.update_id:
+            detail = f"round {self.round.number} has sealed this update, and decides its outcome"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail)
+        if await self.look_up_update(site.name, declaration) is None and (
+            refusal := select_refusal([fault, self.check_declaration(site, declaration)])
+        ):
+            self.refusals.check_limit(site.name)
+            records = self._build_refusals({(site.name, declaration.update_id): refusal})
+            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(records)))
+            self.refusals.add_records(records, self.round.number)
+
+    @serialize_calls
+    async def record_batch(
+        self,
+        batch: BatchRecord,
+        refusals: Mapping[tuple[str, str], Refusal],
+        is_still_valid: Callable[[], bool],
+    ) -> bool:
+        """Append `batch` to the round. Returns False if `is_still_valid` abandons it."""
+        if not is_still_valid():
+            return False
+        if self.state.feature_level < 2:
+            batch = batch.replace(updates=tuple(u.replace(encoding=None) for u in batch.updates))
+        if self.state.feature_level < 3:
+            batch = batch.replace(checksums={})
+        records = self._build_refusals(refusals)
+        key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
+        stored = batch if self.state.feature_level >= 4 else batch.replace(refused_updates=())
+        await self._leadership.write_transaction(
+            Transaction(puts={key: stored.encode()} | _encode_refusals(records))
+        )
+        self.round.append_batch(batch)
+        self.refusals.add_records(records, self.round.number)
+        return True
+
+    @serialize_calls
+    async def discard_accumulators(self, refusals_by_site: Mapping[str, Refusal]) -> None:
+        """Drop every batch. The given accepted sites are refused, and the others must resend."""
+        updates = self.round.updates
+        records = self._build_refusals(
+            {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
+        )
+        await self._save_acceptances(site for site in updates if site not in refusals_by_site)
+        voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
+        state = _set_voided_sites(self.state, voided_sites)
+        first_part, *other_parts = _split_refusals(records) or [[]]
+        await self._leadership.write_transaction(
+            Transaction(
+                puts={keys.STATE_KEY: state.encode()} | _encode_refusals(first_part),
+                deleted_prefixes=[keys.BATCH_PREFIX],
+            )
+        )
+        for part in other_parts:  # if the term ends here, these sites resend and are judged again
+            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(part)))
+        self.state = state
+        self.round = OpenRound(self.round.layout, self.round.parent)
+        self.refusals.add_records(records, self.round.number)
+
+    @serialize_calls
+    async def commit_version(
+        self,
+        record: VersionRecord,
+        votes: Mapping[str, str],
+        is_still_valid: Callable[[], bool] = lambda: True,
+        change_state: Callable[[ClusterState], ClusterState] = lambda state: state,
+    ) -> bool:
+        """Publish `record`, together with `change_state`, and open the next round.
+
+        Returns False if `is_still_valid` abandons it, or if a voter has restarted since its vote.
+        """
+        if not is_still_valid():
+            return False
+        await self._prune_refusals()
+        await self.acceptances.prune_acceptances(self.is_acceptance_pending)
+        state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
+        live_leases = self.lease_timer.list_live_leases(state)
+        state = change_state(
+            state.apply_commit(record.id, record.manifest, time.time(), live_leases)
+        )
+        if record.manifest.new_extension:  # the next round waits for this one's updates
+            await self._save_acceptances(self.round.updates)
+            state = _set_voided_sites(state, {*self.state.voided_sites, *self.round.updates})
+        transaction = Transaction(
+            expected=encode_votes(votes),
+            puts={keys.STATE_KEY: state.encode()},
+            deleted_prefixes=[
+                keys.BATCH_PREFIX,
+                # An entry of this round may be newer than `record`; none of the previous round is.
+                f"{keys.ACTION_PREFIX}{self.round.number - 1}/",
+                f"{keys.EVALUATION_PREFIX}{self.round.number - 1}/",
+            ],
+        )
+        if not await self._leadership.write_transaction(transaction):
+            return False
+        self.history.append_record(record)
+        self.state = state
+        self._open_round(record)
+        self.actions = list_new_actions(record.ledger, self.actions)
+        self.evaluations = record.ledger.evaluations.list_new_reports(self.evaluations)
+        self.refusals.round_counts.clear()
+        return True
+
+    @serialize_calls
+    async def save_placement(self, placement: Placement) -> None:
+        await self._leadership.write_transaction(
+            Transaction(puts={keys.PLACEMENT_KEY: placement.encode()})
+        )
+        self.placement = placement
+
+    @serialize_requests
+    async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:
+        """Store the records from `build`, which may raise. A retry is not logged again."""
+        if not (sites := [site for site in build() if self.registry.get(site.name) != site]):
+            return
+        state, puts = self.state, {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
+        if revoked := [site.credential_id for site in sites if site.state is SiteState.REVOKED]:
+            state = state.replace(revoked_credentials=(*state.revoked_credentials, *revoked))
+            puts[keys.STATE_KEY] = state.encode()
+        multipliers = self._build_multiplier_histories(sites)
+        puts |= {keys.MULTIPLIER_PREFIX + name: h.encode() for name, h in multipliers.items()}
+        await self.write_with_action(Transaction(puts=puts), action)
+        self.state = state
+        self._multipliers |= multipliers
+        self._index_sites(sites)
+
+    @serialize_requests
+    async def change_state(
+        self, change: Callable[[ClusterState], ClusterState], action: Action | None
+    ) -> None:
+        """Apply `change`, which may raise. A retry that changes nothing is not logged again."""
+        if (state := change(self.state)) != self.state:
+            transaction = Transaction(puts={keys.STATE_KEY: state.encode()})
+            if action:
+                await self.write_with_action(transaction, action)
+            else:
+                await self._leadership.write_transaction(transaction)
+            self.state = state
+
+    @serialize_requests
+    async def fix_weight_capacity(self, limits: MaskLimits) -> None:
+        if not self.weight_capacity.is_fixed:
+            await self._save_weight_capacity(self.weight_capacity.select_value(limits))
+
+    @serialize_requests
+    async def change_weight_capacity(
+        self, value: float, check_change: Callable[[], None], action: Action
+    ) -> None:
+        """Store `value`, unless `check_change` raises. A retry is not logged again."""
+        if value != self.weight_capacity.value:
+            check_change()
+            # Until the write ends, declarations wait in `fix_weight_capacity`.
+            self.weight_capacity = WeightCapacity()
+            await self._save_weight_capacity(value, action)
+
+    async def run_site_request(self, write: Callable[[], Awaitable[None]]) -> None:
+        """Run a `write` that all sites may request at once, as after `authority rotate`.
+
+        Only one is ahead of other requests, and a caller that disconnects leaves this queue.
+        """
+
+        async def run_locked() -> None:
+            try:
+                await write()
+            finally:
+                self._site_request_lock.release()
+
+        await self._site_request_lock.acquire()
+        await run_to_completion(run_locked())
+
+    @serialize_requests
+    async def log_request(self, action: Action) -> None:
+        """Log `action` before the driver performs it, unless that was done in this round."""
+        logged = [other.arguments for other in self.actions if other.command == action.command]
+        if action.command == keys.EXTEND_COMMAND:  # a restore applies the last attempt's settings
+            logged = logged[-1:]
+        if action.arguments not in logged:
+            await self.write_with_action(Transaction(), action)
+
+    async def write_with_action(self, transaction: Transaction, action: Action) -> None:
+        """Apply `transaction` and log `action`, atomically. The caller holds the lock."""
+        action = action.replace(sequence=self.action_count)
+        key = f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"
+        puts = {**transaction.puts, key: action.encode()}
+        if await self._leadership.write_transaction(replace(transaction, puts=puts)):
+            self.actions.append(action)
+
+    async def write_evaluations(self, reports: Sequence[EvaluationReport]) -> None:
+        """Store `reports` until a ledger holds them. The caller holds the lock."""
+        prefix = f"{keys.EVALUATION_PREFIX}{self.round.number}"
+        puts = {
+            f"{prefix}/{report.site}/{report.version_number}/{index}": report.encode()
+            for index, report in enumerate(reports, start=len(self.evaluations))
+        }
+        await self._leadership.write_transaction(Transaction(puts=puts))
+        self.evaluations += reports
+
+    async def _save_acceptances(self, sites: Iterable[str]) -> None:
+        open_round, acceptances = self.round, list[Acceptance]()
+        needs_mask = self.state.feature_level < 4
+        for site in sites:
+            update = open_round.updates[site]
+            acceptance = Acceptance(
+                update=update,
+                credential_id=self.sites[site].credential_id if site in self.sites else "",
+                round_number=open_round.number,
+                weight_capacity=self.weight_capacity.value,
+                checksum=open_round.checksums.get(site),
+                unsettled_mask="0" * len(update.example_counts) if needs_mask else "",
+            )
+            acceptances.append(acceptance)
+            if len(acceptances) % MAX_BATCH_UPDATES == 0:
+                await asyncio.sleep(0)  # a large round takes longer than the leader timeout
+        await self.acceptances.save_acceptances(acceptances, self.state.feature_level)
+
+    async def _load_weight_capacity(self, store: MetadataStore) -> None:
+        """A leader of release 0.3.1 ignores the key, so the round's updates have precedence."""
+        if value := await store.get(keys.WEIGHT_CAPACITY_KEY):
+            self.weight_capacity = WeightCapacity.decode(value)
+        accepted = (envelope.header.weight_capacity for envelope in self.round.envelopes.values())
+        voided = (
+            acceptance.weight_capacity
+            for acceptance in filter(
+                self.is_acceptance_pending, self.acceptances.list_acceptances()
+            )
+            if acceptance.round_number == self.round.number
+        )
+        capacity = next(accepted, None) or next(voided, None)
+        if capacity and capacity != self.weight_capacity.value:
+            await self._save_weight_capacity(capacity)
+
+    async def _save_weight_capacity(self, value: float, action: Action | None = None) -> None:
+        capacity = WeightCapacity(value=value)
+        transaction = Transaction(puts={keys.WEIGHT_CAPACITY_KEY: capacity.encode()})
+        if action:
+            await self.write_with_action(transaction, action)
+        else:
+            await self._leadership.write_transaction(transaction)
+        self.weight_capacity = capacity
+
+    def _build_multiplier_histories(
+        self, sites: Iterable[SiteRecord]
+    ) -> dict[str, MultiplierHistory]:
+        """Return those that change. Only a masked update has its multiplier in its values."""
+        return {
+            site.name: self._multipliers.get(site.name, MultiplierHistory()).add_multiplier(
+                old_site.weight_multiplier, self.state.latest.number
+            )
+            for site in (sites if self._secure_aggregation else ())
+            if (old_site := self.sites.get(site.name))
+            and site.weight_multiplier < old_site.weight_multiplier
+        }
+
+    async def _prune_refusals(self) -> None:
+        for part in _split_refusals(self.refusals.list_expired_records(self.state.latest.number)):
+            await self._leadership.write_transaction(
+                Transaction(deletes=[record.key for record in part])
+            )
+            self.refusals.remove_records(part)
+
+    def _open_round(self, parent: VersionRecord) -> None:
+        if not parent.manifest.new_extension:
+            self.round = OpenRound(self.round.layout, parent)
+            return
+        layout = self.round.layout.select_extensions(parent.manifest.extensions)
+        self.round, self.sites = OpenRound(layout, parent), {}
+        self.site_counts.clear()  # in place, because the admission reads it
+        self._index_sites(list(self.registry.values()))
+
+    def _index_sites(self, sites: Sequence[SiteRecord]) -> None:
+        get_permitted_blocks = self.round.layout.get_permitted_blocks
+        for site in sites:
+            self.registry[site.name] = site
+            if (old_site := self.sites.pop(site.name, None)) and not old_site.is_read_only:
+                self.training_sites.remove(site.name)
+                self.site_counts.subtract(get_permitted_blocks(old_site.modalities))
+            if site.state is SiteState.ENROLLED:
+                self.sites[site.name] = site
+                if not site.is_read_only:
+                    self.training_sites.add(site.name)
+                    self.site_counts.update(get_permitted_blocks(site.modalities))
+
+    def _build_refusals(self, refusals: Mapping[tuple[str, str], Refusal]) -> list[RefusalRecord]:
+        return [
+            RefusalRecord(
+                site=site,
+                update_id=update_id,
+                round_number=self.round.number,
+                refusal=refusal,
+                index=self.refusals.round_counts[site] if self.state.feature_level >= 3 else 0,
+            )
+            for (site, update_id), refusal in refusals.items()
+        ]
+
+
+def _set_voided_sites(state: ClusterState, sites: Iterable[str]) -> ClusterState:
+    free_bytes = MAX_VOIDED_STATE_BYTES - len(state.replace(voided_sites=()).encode())
+    stored_count = max(free_bytes, 0) // VOIDED_SITE_BYTES
+    return state.replace(voided_sites=tuple(sorted(sites)[:stored_count]))
+
+
+def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:
+    """Return the comparisons that hold while no voter has restarted."""
+    return {keys.INCARNATION_PREFIX + name: value.encode() for name, value in votes.items()}
+
+
+def _encode_refusals(records: Sequence[RefusalRecord]) -> dict[str, bytes]:
+    return {record.key: record.encode() for record in records}
+
+
+def _split_refusals(records: list[RefusalRecord]) -> list[list[RefusalRecord]]:
+    size = MAX_REFUSALS_PER_TRANSACTION
+    return [records[start : start + size] for start in range(0, len(records), size)]

@@ -1,0 +1,1 @@
+"""An update, from its declaration to its acceptance."""

@@ -1,0 +1,91 @@
+"""Frees the staging memory of complete uploads before their batch. See journal/batch-latency.md.
+
+Workers replace a group's chunks with their weighted sums, which needs no transfer. This changes
+only soft state: a batch still validates each update, and the sites resend if it cannot use a group.
+The sums outlive a leader and an assignment; see journal/compaction-recovery.md.
+"""
+
+import logging
+from typing import NoReturn
+
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.workers import COMPACT, Compact
+from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
+from blockfed.server.coordinator.updates.batch import (
+    build_members,
+    dissolve_mismatched_groups,
+    select_staged_uploads,
+    validate_uploads,
+)
+from blockfed.server.coordinator.updates.uploads import (
+    CompactedUploads,
+    PendingUpload,
+    claim_uploads,
+)
+from blockfed.transport.leader import Backoff
+
+logger = logging.getLogger(__name__)
+
+
+async def run_compactions(context: LeaderContext) -> NoReturn:
+    backoff = Backoff()
+    while True:
+        # An upload that misses a closing round has other weights in the next one.
+        is_enabled = (
+            context.state_store.state.feature_level >= 2
+            and not context.schedule.has_cutoff
+            and (
+                context.state_store.round.has_lost_updates
+                or not context.state_store.round.is_sealed
+            )
+        )
+        uploads = context.uploads.select_compaction() if is_enabled else []
+        if not uploads or context.assignment is None:
+            await context.scheduler_signal.wait(TICK_SECONDS)
+            continue
+        try:
+            with claim_uploads(uploads):
+                await _compact_uploads(context, context.assignment, uploads)
+        except RequestError as error:
+            logger.info("cannot compact %d uploads: %s", len(uploads), error)
+            await backoff.sleep()
+        else:
+            backoff = Backoff()
+        context.scheduler_signal.notify()
+
+
+async def _compact_uploads(
+    context: LeaderContext, assignment: Assignment, uploads: list[PendingUpload]
+) -> None:
+    staged_uploads = await select_staged_uploads(context, assignment, uploads)
+    updates, faults = validate_uploads(context, staged_uploads)
+    context.uploads.exclude_from_groups(u for u in uploads if u.site in faults)
+    members = build_members(
+        staged_uploads, {site: u for site, u in updates.items() if site not in faults}
+    )
+    if dissolve_mismatched_groups(context, staged_uploads, members):
+        return
+    groups = {upload.group for upload in members}  # `prepare` may have found an earlier leader's
+    if len(groups) != 1 or context.assignment is not assignment:
+        return
+    group = groups.pop() or CompactedUploads(context.issue_sequence_id())
+    if not group.members and len(members) < 2:
+        return
+    for upload, member in members.items():
+        group.add_member(upload, member.term.weights)
+    workers = assignment.placement.workers
+    await context.send_commands(
+        workers,
+        COMPACT,
+        lambda worker_index, worker: Compact(
+            sequence_id=context.issue_sequence_id(),
+            worker_id=worker.worker_id,
+            assignment_id=assignment.id,
+            group_id=group.id,
+            members=tuple(member.build_term(worker_index) for member in members.values()),
+        ),
+        bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),
+    )
+    for upload in members:
+        upload.summed_fraction = 1
+    context.admission_signal.notify()

@@ -1,0 +1,60 @@
+"""Which encodings an update may have, while the operator changes them. Pure."""
+
+from collections.abc import Iterable
+
+from blockfed.model.codec import Encoding
+from blockfed.model.config import EncodingSettings
+from blockfed.model.layout import Layout
+from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
+from blockfed.protocol.sites import Declaration, Refusal, build_refusal
+from blockfed.protocol.workers import WorkerInfo
+from blockfed.server.coordinator.state.records import ClusterState
+
+
+def check_upload_encoding(
+    layout: Layout, state: ClusterState, declaration: Declaration
+) -> Refusal | None:
+    """Permit what was allowed at any time since the update's base, so a change loses no training.
+
+    The schema's encoding is always permitted, because a site of protocol 1 knows no other.
+    """
+    if declaration.encoding is Encoding.MASKED:
+        return None  # see `check_masking`
+    schema_encodings = layout.schema.encodings
+    precision = (declaration.encoding or schema_encodings.upload).precision
+    allowed = state.settings.get_encodings(schema_encodings).upload
+    was_allowed = declaration.base.number <= state.removed_encodings.get(precision, -1)
+    if was_allowed or precision in (*allowed, schema_encodings.upload):
+        return None
+    detail = f"the update has the encoding {declaration.encoding}; expected {' or '.join(allowed)}"
+    return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+
+
+def replace_encodings(
+    layout: Layout, state: ClusterState, encodings: EncodingSettings
+) -> ClusterState:
+    """Return `state` with `encodings`, and with a record of those that it no longer allows."""
+    old = state.settings.get_encodings(layout.schema.encodings)
+    if encodings == old:  # below feature level 2, the state must not have the fields
+        return state
+    removed = dict.fromkeys(sorted({*old.upload} - {*encodings.upload}), state.latest.number)
+    return state.replace(
+        settings=state.settings.replace(encodings=encodings),
+        removed_encodings=state.removed_encodings | removed,
+    )
+
+
+def validate_encodings(layout: Layout, state: ClusterState, workers: Iterable[WorkerInfo]) -> None:
+    """Raise unless the servers support the changed encodings of `state`."""
+    if state.feature_level < 2:
+        detail = "a change of encodings needs feature level 2; upgrade every server"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    largest = state.settings.get_encodings(layout.schema.encodings).upload[0]
+    update_bytes = layout.compute_transfer_size(layout.blocks, largest)
+    for worker in workers:
+        if worker.memory_bytes + worker.disk_bytes < update_bytes:
+            detail = (
+                f"an update in {largest} has up to {update_bytes} bytes, which exceeds the "
+                f"staging budgets of worker {worker.address}; raise them first"
+            )
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)

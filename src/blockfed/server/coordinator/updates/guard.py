@@ -1,0 +1,217 @@
+"""Compares an update's norms and example counts with the other sites'. Pure.
+
+A verdict depends only on the update, the parent ledger and the settings. A hold depends also on
+the set of accepted updates. Neither depends on their order. See journal/final-verdicts.md.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+from functools import cached_property
+
+from blockfed.aggregation import norm_guard
+from blockfed.aggregation.norm_guard import CountLimit, compute_median
+from blockfed.model.config import RoundConfig, Settings
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import AcceptedUpdate, Ledger, Quantity
+from blockfed.protocol.errors import RefusalReason
+from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.server.coordinator.updates.guard_samples import (
+    BlockSamples,
+    collect_samples,
+    compute_min_site_count,
+    get_stored_samples,
+)
+
+NORM_SUBJECTS = {Quantity.NORM: "delta", Quantity.BUFFER_NORM: "buffer section"}
+HOLD_FACTOR = 3  # on `max_norm_ratio`: by default 300, between honest sites and a 1,000-fold fault
+
+
+class _BlockLimits:
+    """The limits that `samples` set on one block: none, below `min_site_count` sites."""
+
+    def __init__(
+        self, block: str, samples: BlockSamples, config: RoundConfig, min_site_count: int
+    ) -> None:
+        if len(set[str]().union(*samples.values())) < min_site_count:
+            samples = {quantity: {} for quantity in Quantity}
+        self._block, self._samples, self._config = block, samples, config
+        self._medians = {
+            quantity: median
+            for quantity, values in samples.items()
+            if (median := compute_median([value for value in values.values() if value > 0], 1))
+        }
+        counts = samples[Quantity.EXAMPLE_COUNT]
+        delta_counts = {site: n for site, n in counts.items() if site in samples[Quantity.NORM]}
+        # By whether the update has a delta, in which a site that sends only buffers has no weight.
+        self._counts = {False: counts, True: delta_counts if len(delta_counts) > 1 else counts}
+        self._count_limits: dict[bool, CountLimit] = {}
+
+    def list_large_sites(self) -> list[str]:
+        """Return the sites with a sample above its lowest limit. Only they need a full check."""
+        ratio = self._config.max_norm_ratio
+        limits = {q: ratio * self._medians.get(q, math.inf) for q in NORM_SUBJECTS}
+        if self._samples[Quantity.EXAMPLE_COUNT]:
+            count_limits = map(self._get_count_limit, self._counts)
+            limits[Quantity.EXAMPLE_COUNT] = min(limit.ordinary_limit for limit in count_limits)
+        return sorted(
+            {s for q, limit in limits.items() for s, v in self._samples[q].items() if v > limit}
+        )
+
+    def compute_max_count(self, update: AcceptedUpdate) -> float:
+        """Return the largest count with full weight, which is infinite without another site."""
+        has_delta = self._block in update.norms
+        counts = self._counts[has_delta]
+        if len(counts) == (update.site in counts):
+            return math.inf
+        return self._get_count_limit(has_delta).compute_limit(counts.get(update.site, 0))
+
+    def has_excessive_count(self, update: AcceptedUpdate) -> bool:
+        # A masked update's weight may be below its count, at the site's weight limit.
+        applied_count = update.applied_weights.get(self._block, math.inf) / update.weight_factor
+        count = min(update.example_counts[self._block], applied_count)
+        return count > self.compute_max_count(update)
+
+    def compute_limited_count(self, update: AcceptedUpdate) -> int:
+        has_delta = self._block in update.norms
+        other_counts = [n for site, n in self._counts[has_delta].items() if site != update.site]
+        limit = self.compute_max_count(update)
+        return self._get_count_limit(has_delta).compute_limited_count(other_counts, limit)
+
+    def find_excessive_norm(self, update: AcceptedUpdate, factor: float = 1) -> Quantity | None:
+        """Return a quantity of `NORM_SUBJECTS` that exceeds `factor` times its limit."""
+        samples, max_ratio = update.get_samples(self._block), factor * self._config.max_norm_ratio
+        for quantity in NORM_SUBJECTS:
+            ratio = samples[quantity] / self._medians.get(quantity, math.inf)
+            if ratio > max_ratio and ratio > max_ratio * self._compute_allowance(update):
+                return quantity
+        return None
+
+    def build_norm_refusal(self, update: AcceptedUpdate, quantity: Quantity) -> Refusal:
+        """Return a refusal without the limit, which is a known multiple of another site's norm."""
+        detail = (
+            f"the {NORM_SUBJECTS[quantity]} of block {self._block!r} has norm "
+            f"{update.get_samples(self._block)[quantity]:.4g}, above the limit from the sites' "
+            f"median and max_norm_ratio={self._config.max_norm_ratio:g}"
+        )
+        if Quantity.STEP_COUNT not in self._medians or not update.step_count:
+            detail += "; if this site takes more steps, have every site report step_count"
+        return build_refusal(RefusalReason.NORM_OUTLIER, detail)
+
+    def _compute_allowance(self, update: AcceptedUpdate) -> float:
+        samples = update.get_samples(self._block)
+        # A site above the count limit gets the allowance of the share of its work within it.
+        share = min(1, self.compute_max_count(update) / samples[Quantity.EXAMPLE_COUNT])
+        ratios = {q: share * samples[q] / median for q, median in self._medians.items()}
+        return norm_guard.compute_allowance(
+            ratios.get(Quantity.EXAMPLE_COUNT, 1),
+            ratios.get(Quantity.STEP_COUNT) or None,
+            self._config.max_count_ratio,
+        )
+
+    def _get_count_limit(self, has_delta: bool) -> CountLimit:
+        if has_delta not in self._count_limits:
+            counts, max_ratio = self._counts[has_delta].values(), self._config.max_count_ratio
+            median = norm_guard.compute_count_median(counts, max_ratio)
+            self._count_limits[has_delta] = CountLimit(counts, median, max_ratio)
+        return self._count_limits[has_delta]
+
+
+class OutlierFilter:
+    """The guard of the round after `parent`. Its only state is a cache of the blocks' limits."""
+
+    def __init__(self, layout: Layout, parent: Ledger) -> None:
+        self._layout, self._parent = layout, parent
+        self._cached_settings: Settings | None = None
+        self._cached_limits: dict[str, _BlockLimits] = {}
+
+    def judge_update(self, update: AcceptedUpdate, settings: Settings) -> AcceptedUpdate | Refusal:
+        """Return a refusal, or else `update` with its limited counts."""
+        limits = {block: self._get_limits(block, settings) for block in update.example_counts}
+        limited_blocks = [block for block in limits if limits[block].has_excessive_count(update)]
+        # No server can lower a masked update's weight.
+        if limited_blocks and (
+            update.applied_weights or self._has_implausible_count(update, settings)
+        ):
+            return _build_count_refusal(update, min(limited_blocks), settings)
+        for block_limits in limits.values():
+            if quantity := block_limits.find_excessive_norm(update):
+                return block_limits.build_norm_refusal(update, quantity)
+        counts = {block: limits[block].compute_limited_count(update) for block in limited_blocks}
+        return update.replace(limited_counts=counts) if counts else update
+
+    def find_outlier_sites(
+        self, updates: Mapping[str, AcceptedUpdate], blocks: Iterable[str], settings: Settings
+    ) -> dict[str, tuple[str, ...]]:
+        """Return those of `blocks` that the accepted `updates` hold, with the sites that do so.
+
+        A site whose norm holds one block has a fault, so it gets no `HOLD_FACTOR` in the others.
+        """
+        samples = collect_samples(updates.values())
+        limits = {block: self._build_limits(block, samples[block], settings) for block in blocks}
+        candidates = [(b, updates[site]) for b in limits for site in limits[b].list_large_sites()]
+        faulty_sites = {
+            u.site for b, u in candidates if limits[b].find_excessive_norm(u, HOLD_FACTOR)
+        }
+        outlier_sites = defaultdict(list)
+        for block, update in candidates:
+            if (update.site in faulty_sites and limits[block].find_excessive_norm(update)) or (
+                limits[block].has_excessive_count(update)
+                and self._has_unchecked_count(update, block, settings)
+            ):
+                outlier_sites[block].append(update.site)
+        return {block: tuple(sites) for block, sites in outlier_sites.items()}
+
+    def _has_unchecked_count(self, update: AcceptedUpdate, block: str, settings: Settings) -> bool:
+        """Return whether the parent has no count limit, or `update` was accepted without it."""
+        limits = self._get_limits(block, settings)
+        return block not in update.limited_counts and (
+            math.isinf(limits.compute_max_count(update)) or limits.has_excessive_count(update)
+        )
+
+    def _has_implausible_count(self, update: AcceptedUpdate, settings: Settings) -> bool:
+        """Compare with the other sites of all blocks, after allowing for more steps."""
+        counts, step_counts = self._site_maxima
+        other_count, other_step_count = (
+            max((value for site, value in maxima.items() if site != update.site), default=0)
+            for maxima in (counts, step_counts)
+        )
+        count, step_count = max(update.example_counts.values()), update.step_count or 0
+        step_ratio = step_count / other_step_count if other_step_count else 1
+        max_ratio = settings.rounds.max_count_ratio
+        if norm_guard.is_count_implausible(count, other_count, step_ratio, max_ratio):
+            return True
+        return update.site in norm_guard.find_implausible_group(
+            counts | {update.site: count}, step_counts | {update.site: step_count}, max_ratio
+        )
+
+    @cached_property
+    def _site_maxima(self) -> tuple[dict[str, float], dict[str, float]]:
+        """Each site's largest example count and largest step count in any block."""
+        counts, step_counts = dict[str, float](), dict[str, float]()
+        for maxima, key in (counts, Quantity.EXAMPLE_COUNT), (step_counts, Quantity.STEP_COUNT):
+            for values in self._parent.latest_samples.get(key, {}).values():
+                maxima.update({s: value for s, value in values.items() if value > maxima.get(s, 0)})
+        return counts, step_counts
+
+    def _get_limits(self, block: str, settings: Settings) -> _BlockLimits:
+        if settings is not self._cached_settings:
+            self._cached_settings, self._cached_limits = settings, {}
+        if block not in self._cached_limits:
+            samples = get_stored_samples(self._parent, block)
+            self._cached_limits[block] = self._build_limits(block, samples, settings)
+        return self._cached_limits[block]
+
+    def _build_limits(self, block: str, samples: BlockSamples, settings: Settings) -> _BlockLimits:
+        min_site_count = compute_min_site_count(self._layout, settings, block)
+        return _BlockLimits(block, samples, settings.rounds, min_site_count)
+
+
+def _build_count_refusal(update: AcceptedUpdate, block: str, settings: Settings) -> Refusal:
+    """Return a refusal with no number that depends on another site's count."""
+    detail = (
+        f"block {block!r} has example count {update.example_counts[block]}, too far above the "
+        f"other sites' counts for max_count_ratio={settings.rounds.max_count_ratio:g}; "
+        "count examples, not tokens or pixels"
+    )
+    return build_refusal(RefusalReason.INVALID_EXAMPLE_COUNT, detail)

@@ -1,0 +1,72 @@
+"""Finds the one staged copy of each chunk that counts. See journal/work-stealing.md.
+
+A site may stage a chunk at a delegate instead of its owner, and after a retry at several workers.
+A copy that is part of a sum has precedence, because the sum's other members depend on it.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable
+
+from blockfed.protocol.workers import PREPARE, Prepare, StagedSummary, WorkerInfo
+from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.updates.uploads import PendingUpload, PreparedUpload
+
+
+async def prepare_uploads(
+    context: LeaderContext, assignment: Assignment, uploads: Iterable[PendingUpload]
+) -> dict[PendingUpload, PreparedUpload]:
+    """Return what the workers hold of each upload with a grant, and record the sums among it."""
+    upload_ids = {upload: upload.grant.upload_id for upload in uploads if upload.grant}
+    if not upload_ids:
+        return {}
+    placement = assignment.placement
+    delegates: list[dict[int, dict[int, str]]] = [defaultdict(dict) for _ in upload_ids]
+    # By worker, then by upload.
+    delegated_indexes: dict[int, list[list[int]]] = defaultdict(lambda: [[] for _ in upload_ids])
+
+    async def request_summaries() -> list[tuple[StagedSummary, ...]]:
+        sequence_id = context.issue_sequence_id()
+
+        def build_command(worker_index: int, worker: WorkerInfo) -> Prepare:
+            return Prepare(
+                sequence_id=sequence_id,
+                worker_id=worker.worker_id,
+                assignment_id=assignment.id,
+                upload_ids=tuple(upload_ids.values()),
+                delegated_indexes=tuple(map(tuple, delegated_indexes.get(worker_index, ()))),
+            )
+
+        replies = await context.send_commands(placement.workers, PREPARE, build_command)
+        return list(zip(*(reply.summaries for reply in replies), strict=True))
+
+    summaries = await request_summaries()
+    has_delegates = context.state_store.state.feature_level >= 2
+    for upload_index, parts in enumerate(summaries if has_delegates else ()):
+        holders = {i: holder for holder, part in enumerate(parts) for i in part.foreign_indexes}
+        holders |= {i: holder for holder, part in enumerate(parts) for i in part.summed_indexes}
+        for index, holder in holders.items():
+            if holder == placement.owners[index]:
+                continue
+            for worker_index in (placement.owners[index], holder):
+                delegates[upload_index][worker_index][index] = placement.workers[holder].worker_id
+                delegated_indexes[worker_index][upload_index].append(index)
+    if delegated_indexes:
+        summaries = await request_summaries()
+    results = {}
+    for upload, parts, upload_delegates in zip(upload_ids, summaries, delegates, strict=True):
+        chunks = context.layout.get_trainable_chunks(
+            upload.declaration.example_counts, upload.declaration.buffer_only_blocks
+        )
+        results[upload] = PreparedUpload(parts, upload_delegates, len(chunks))
+        context.uploads.adopt_sums(upload, results[upload])
+    return results
+
+
+async def resume_uploads(context: LeaderContext, assignment: Assignment) -> None:
+    """Publish `assignment` with the surviving groups, and have sites resend the missing chunks."""
+    completions = {upload: upload.completion for upload in context.uploads.by_upload_id.values()}
+    results = await prepare_uploads(context, assignment, completions)
+    context.set_assignment(assignment)
+    for upload, prepared in results.items():
+        if prepared.has_missing_chunks and upload.completion is completions[upload]:
+            upload.completion = None

@@ -1,0 +1,270 @@
+"""The updates between declaration and acceptance. Soft state, with time as an input."""
+
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from typing import NamedTuple, Protocol, TypeVar
+
+from blockfed.model.checksum import add_checksums
+from blockfed.model.config import ClusterConfig
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
+from blockfed.protocol.workers import FoldMember, StagedSummary
+
+# One batch is one etcd transaction, which holds at most 128 operations and 1.5 MiB.
+MAX_BATCH_UPDATES = 100
+MAX_BATCH_BYTES = 1 << 20  # the rest is for each update's fixed fields or its refusal
+# Upper bounds in JSON, which needs up to 6 bytes for each character of a metric's name.
+BYTES_PER_BLOCK = 275
+BYTES_PER_METRIC = 630
+MIN_GROUP_SIZE = 8  # a group's sums take the memory of one float32 update
+GROUPED_DELAY_FACTOR = 4  # of the batch size and delay, while compaction frees the memory
+
+
+class PreparedUpload(NamedTuple):
+    parts: tuple[StagedSummary, ...]  # by worker; no chunk is in two of them
+    # By the index of an owner or a delegate, then by chunk index: the ID of the delegate.
+    delegates: Mapping[int, dict[int, str]]
+    chunk_count: int  # as declared
+
+    @property
+    def has_missing_chunks(self) -> bool:
+        return sum(part.chunk_count for part in self.parts) < self.chunk_count
+
+    @property
+    def checksum(self) -> int:
+        return add_checksums(part.checksum for part in self.parts)
+
+
+class FoldTerm(NamedTuple):
+    """An upload that is to be added with these weights."""
+
+    term: FoldMember
+    prepared: PreparedUpload
+
+    def build_term(self, worker_index: int) -> FoldMember:
+        delegates = self.prepared.delegates.get(worker_index)
+        return self.term.replace(delegates=delegates) if delegates else self.term
+
+
+@dataclass(eq=False)
+class CompactedUploads:
+    """Uploads whose chunks the workers have replaced with one sum. A batch takes all or none."""
+
+    id: SequenceId
+    # With their weights in the sums, by block. None: an earlier leader chose them.
+    members: dict["PendingUpload", dict[str, float] | None] = field(
+        default_factory=dict, repr=False
+    )
+    has_removed_member: bool = False
+
+    @property
+    def is_complete(self) -> bool:
+        return not self.has_removed_member and all(upload.completion for upload in self.members)
+
+    @property
+    def is_claimed(self) -> bool:
+        return any(upload.is_claimed for upload in self.members)
+
+    def add_member(self, upload: "PendingUpload", weights: dict[str, float] | None) -> None:
+        upload.group, self.members[upload] = self, weights
+
+    def matches_members(self, members: Mapping["PendingUpload", FoldTerm]) -> bool:
+        """Return whether `members` has each of this group's, with its weights in the sums."""
+        return all(
+            upload in members and weights in (None, members[upload].term.weights)
+            for upload, weights in self.members.items()
+        )
+
+    def is_stalled(self, now: float, timeout: float) -> bool:
+        """Return whether the group lacks a member that has staged no chunk within `timeout`."""
+        return self.has_removed_member or any(
+            not upload.completion and now - upload.progressed_at > timeout
+            for upload in self.members
+        )
+
+
+@dataclass(eq=False)
+class PendingUpload:
+    site: str
+    declaration: Declaration
+    active_at: float  # the last request or staged chunk
+    declared_staleness: int = 0  # of its base, when it began to wait; 0 if that is unknown
+    is_confirmed: bool = False  # it is persisted, or was accepted before a void
+    bytes_per_second: float | None = None
+    avoided_workers: tuple[Address, ...] = ()  # by the plan that the site is running
+    # Set by admission.
+    grant: Grant | None = None
+    granted_at: float = 0
+    progressed_at: float = 0  # the last staged or partly received chunk
+    is_slow: bool = False
+    is_resumed: bool = False
+    # Set when the site reports completion, and cleared if a worker lacks chunks.
+    completion: Completion | None = None
+    completed_at: float = 0
+    is_claimed: bool = False  # by a running batch or compaction
+    group: CompactedUploads | None = None
+    summed_fraction: float = 0  # of its chunks, which need no staging space
+
+    @property
+    def state(self) -> UpdateState:
+        if self.grant is None:
+            return UpdateState.WAITING
+        return UpdateState.COMPLETE if self.completion else UpdateState.UPLOADING
+
+    def set_grant(self, grant: Grant, now: float, *, is_resumed: bool) -> None:
+        self.grant, self.is_resumed = grant, is_resumed
+        self.granted_at = self.progressed_at = now
+
+
+class UploadTable:
+    """At most one pending upload for each site."""
+
+    def __init__(self) -> None:
+        self.by_site: dict[str, PendingUpload] = {}
+        self.by_upload_id: dict[SequenceId, PendingUpload] = {}
+        self._ungroupable_ids: dict[str, str] = {}  # by site: an update ID
+
+    def add_upload(self, upload: PendingUpload) -> None:
+        """Insert `upload` in place of the site's other one, or index its new grant."""
+        if (other := self.by_site.get(upload.site)) and other is not upload:
+            self.remove_upload(other)
+        self.by_site[upload.site] = upload
+        if upload.grant:
+            self.by_upload_id[upload.grant.upload_id] = upload
+
+    def remove_upload(self, upload: PendingUpload) -> None:
+        if self.by_site.get(upload.site) is upload:
+            del self.by_site[upload.site]
+            if upload.grant:
+                del self.by_upload_id[upload.grant.upload_id]
+        if group := upload.group:
+            group.has_removed_member = True
+            if not any(self.by_site.get(member.site) is member for member in group.members):
+                group.members.clear()  # a reference cycle would outlive the batch
+
+    def adopt_grant(self, grant: Grant, now: float) -> None:
+        """Continue an upload that an earlier leader admitted, unless the site has a newer one."""
+        upload = self.by_site.get(grant.site)
+        if upload and upload.grant:
+            if upload.grant.upload_id >= grant.upload_id:
+                return
+            upload = None
+        if upload is None:
+            upload = PendingUpload(grant.site, grant.declaration, active_at=now)
+        if upload.declaration == grant.declaration:
+            upload.set_grant(grant, now, is_resumed=True)
+            self.add_upload(upload)
+
+    def adopt_sums(self, upload: PendingUpload, prepared: PreparedUpload) -> None:
+        """Record how many chunks of `upload` the workers hold in a group's sums."""
+        summed_indexes = {index for part in prepared.parts for index in part.summed_indexes}
+        upload.summed_fraction = len(summed_indexes) / max(prepared.chunk_count, 1)
+        group_id = max((part.group_id for part in prepared.parts if part.group_id), default=None)
+        if group_id and upload.group is None:
+            group = next(
+                (g for g in self.list_groups() if g.id == group_id), CompactedUploads(group_id)
+            )
+            group.add_member(upload, None)
+
+    def record_progress(self, upload_ids: Iterable[SequenceId], now: float) -> None:
+        for upload_id in upload_ids:
+            if upload := self.by_upload_id.get(upload_id):
+                upload.active_at = upload.progressed_at = now
+
+    def list_complete_uploads(self) -> list[PendingUpload]:
+        """Return the uploads that a batch can take, which excludes those of incomplete groups."""
+        groups = {None, *(group for group in self.list_groups() if group.is_complete)}
+        uploads = (u for u in self.by_upload_id.values() if u.completion and u.group in groups)
+        return sorted(uploads, key=lambda upload: upload.completed_at)
+
+    def list_groups(self) -> list[CompactedUploads]:
+        return list(dict.fromkeys(u.group for u in self.by_upload_id.values() if u.group))
+
+    @property
+    def has_waiting_uploads(self) -> bool:
+        return len(self.by_site) > len(self.by_upload_id)
+
+    def exclude_from_groups(self, uploads: Iterable[PendingUpload]) -> None:
+        self._ungroupable_ids |= {upload.site: upload.declaration.update_id for upload in uploads}
+
+    def select_compaction(self) -> list[PendingUpload]:
+        """Return fast uploads whose memory others wait for: a new group, or an unfinished one."""
+        complete = self.list_complete_uploads() if self.has_waiting_uploads else []
+        uploads = [
+            upload
+            for upload in complete
+            if not (upload.is_claimed or upload.is_slow or upload.group)
+            and self._ungroupable_ids.get(upload.site) != upload.declaration.update_id
+        ]
+        if len(uploads := limit_batch(uploads)) >= MIN_GROUP_SIZE:
+            return uploads
+        groups = (
+            upload.group for upload in complete if upload.group and upload.summed_fraction < 1
+        )
+        return next((list(group.members) for group in groups if not group.is_claimed), [])
+
+    def is_batch_due(self, config: ClusterConfig, now: float) -> bool:
+        """Return whether to fold now. A larger batch costs less backup traffic per update."""
+        complete = self.list_complete_uploads()
+        if not complete:
+            return False
+        uploading_count = len(self.by_upload_id) - len(complete)
+        if self.has_waiting_uploads and any(u.group or u.is_claimed for u in complete):
+            return (
+                len(complete) >= GROUPED_DELAY_FACTOR * config.batch_size
+                or now - complete[0].completed_at
+                >= GROUPED_DELAY_FACTOR * config.batch_delay_seconds
+                or (
+                    uploading_count == 0
+                    and now - complete[-1].completed_at >= config.batch_delay_seconds
+                )
+            )
+        return (
+            len(complete) >= config.batch_size
+            or uploading_count == 0
+            or (self.has_waiting_uploads and len(complete) >= uploading_count)
+            or now - complete[0].completed_at >= config.batch_delay_seconds
+        )
+
+
+@contextmanager
+def claim_uploads(uploads: list[PendingUpload]) -> Iterator[None]:
+    for upload in uploads:
+        upload.is_claimed = True
+    try:
+        yield
+    finally:
+        for upload in uploads:
+            upload.is_claimed = False
+
+
+def select_batch(uploads: Iterable[PendingUpload]) -> list[PendingUpload]:
+    """Return the first unclaimed `uploads` that fit in one transaction, with their whole groups."""
+    units = (u.group.members if u.group else [u] for u in uploads if not u.is_claimed)
+    candidates = list(dict.fromkeys(upload for unit in units for upload in unit))
+    batch = limit_batch(candidates)
+    split_group = candidates[len(batch)].group if len(batch) < len(candidates) else None
+    return [upload for upload in batch if split_group is None or upload.group is not split_group]
+
+
+class _Declared(Protocol):
+    @property
+    def declaration(self) -> Declaration: ...
+
+
+Declared = TypeVar("Declared", bound=_Declared)
+
+
+def limit_batch(uploads: list[Declared]) -> list[Declared]:
+    """Return the longest prefix of `uploads` that fits in one transaction."""
+    size = 0
+    for count, upload in enumerate(uploads[:MAX_BATCH_UPDATES]):
+        size += BYTES_PER_BLOCK * len(upload.declaration.example_counts)
+        size += BYTES_PER_METRIC * len(upload.declaration.metrics)
+        size += BYTES_PER_METRIC * len(upload.declaration.trained_counts)
+        size += len(upload.declaration.unchanged_mask)
+        size += len(upload.declaration.envelope.encode()) if upload.declaration.envelope else 0
+        if count and size > MAX_BATCH_BYTES:
+            return uploads[:count]
+    return uploads[:MAX_BATCH_UPDATES]

@@ -1,0 +1,1 @@
+"""The workers' membership, health and chunks."""

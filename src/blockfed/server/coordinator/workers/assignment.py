@@ -1,0 +1,169 @@
+"""Moves the chunks, and their accumulators, to the workers that are eligible now."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Mapping
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.model.manifest import Manifest
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.workers import (
+    ASSIGN,
+    LIST_ACCUMULATORS,
+    AccumulatorSource,
+    Assign,
+    ListAccumulators,
+    WorkerInfo,
+)
+from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.rounds.voiding import discard_accumulators
+from blockfed.server.coordinator.updates.admission import Admission
+from blockfed.server.coordinator.workers.balance import Balancer
+from blockfed.server.coordinator.workers.placement import Placement, place_chunks
+
+# A live worker registers again within this time, so waiting for it can save the round.
+VOID_DELAY_SECONDS = 3
+
+Holders = Mapping[int, list[WorkerInfo]]  # by chunk index: the workers with its accumulator
+
+logger = logging.getLogger(__name__)
+
+
+async def assign_chunks(
+    context: LeaderContext,
+    manifest: Manifest,
+    measured_weights: Mapping[str, float] | None,
+    *,
+    may_copy: bool,
+) -> Assignment | None:
+    """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
+
+    `manifest` is the latest version's, or that of a candidate that extends it. Returns None if no
+    worker is eligible. `may_copy=False` discards the accumulators.
+    """
+    state_store, layout = context.state_store, context.layout.select_extensions(manifest.extensions)
+    holders = await _locate_accumulators(context) if may_copy else None
+    workers = context.pool.list_eligible_workers()
+    if not workers:
+        return None
+    if holders is None:
+        await discard_accumulators(
+            context, {}, "an accumulator is lost with its owner and its backup"
+        )
+
+    placement = place_chunks(
+        layout, workers, state_store.site_counts, state_store.placement, measured_weights
+    )
+    stored_chunks = manifest.index_chunks(layout)
+    sequence_id = context.issue_sequence_id()
+
+    def build_command(worker_index: int, worker: WorkerInfo) -> Assign:
+        backup = placement.backups[worker_index]
+        return Assign(
+            sequence_id=sequence_id,
+            worker_id=worker.worker_id,
+            owned_chunks={index: stored_chunks[index] for index in placement.shards[worker_index]},
+            backup=None if backup is None else placement.workers[backup],
+            mirror=placement.select_mirror(worker_index),
+            last_batch_ids=state_store.round.last_batch_ids,
+            sources=_select_sources(placement, worker_index, holders or {}),
+            extensions=manifest.extensions,
+        )
+
+    bytes_per_worker = 2 * layout.size / len(workers)
+    context.pool.sole_holder_ids = _list_sole_holders(placement, holders or {})
+    try:
+        await context.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
+    finally:
+        context.pool.sole_holder_ids = set()
+    if placement != state_store.placement:
+        await state_store.save_placement(placement)
+        logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
+    admission = Admission(layout, placement, state_store.site_counts)
+    previous_balancer = context.assignment.balancer if context.assignment else None
+    balancer = Balancer(placement, get_monotonic_time(), previous_balancer)
+    return Assignment(sequence_id, placement, admission, balancer)
+
+
+async def _locate_accumulators(context: LeaderContext) -> Holders | None:
+    """Return the holders of every accumulator of the round, or None if one has no holder.
+
+    Ends the term instead if a follower reaches a holder of each.
+    """
+    open_round = context.state_store.round
+    indexes = [
+        chunk.index for chunk in context.layout.get_trainable_chunks(open_round.last_batch_ids)
+    ]
+    holders = await _list_holders(context) if indexes else {}
+    if len(holders) == len(indexes):
+        return holders
+    follower, _ = await asyncio.gather(
+        context.prober.find_follower(context.build_worker_probe(), indexes),
+        asyncio.sleep(VOID_DELAY_SECONDS),
+    )
+    if len(holders := await _list_holders(context)) == len(indexes):
+        return holders
+    if follower:
+        context.prober.resign_for_follower(follower, "every accumulator", open_round.number)
+    return None
+
+
+async def _list_holders(context: LeaderContext) -> Holders:
+    last_batch_ids = context.state_store.round.last_batch_ids
+    holders: dict[int, list[WorkerInfo]] = defaultdict(list)
+
+    async def list_accumulators(worker: WorkerInfo) -> None:
+        command = ListAccumulators(
+            sequence_id=context.issue_sequence_id(),
+            worker_id=worker.worker_id,
+            last_batch_ids=last_batch_ids,
+        )
+        timeout = context.federation.cluster.worker_timeout_seconds
+        try:
+            reply = await context.pool.send_command(LIST_ACCUMULATORS, command, timeout)
+        except RequestError:
+            return
+        for chunk_index in reply.chunk_indexes:
+            holders[chunk_index].append(worker)
+
+    members = context.pool.list_responsive_members()
+    await asyncio.gather(*(list_accumulators(member.info) for member in members))
+    failure_counts = {member.info.worker_id: member.link_failure_count for member in members}
+    for workers in holders.values():  # the first is the preferred source
+        workers.sort(key=lambda worker: failure_counts[worker.worker_id])
+    return holders
+
+
+def _list_sole_holders(placement: Placement, holders: Holders) -> set[str]:
+    """Return the IDs of the workers with an accumulator that no other machine or process has."""
+    machines = {worker.machine for worker in placement.workers}
+    return {
+        worker.worker_id
+        for workers in holders.values()
+        if len(workers) == 1
+        or (len({w.machine for w in workers}) == 1 and machines != {workers[0].machine})
+        for worker in workers
+    }
+
+
+def _select_sources(
+    placement: Placement, worker_index: int, holders: Holders
+) -> tuple[AccumulatorSource, ...]:
+    """Return where a worker can copy the accumulators that it must own or back up, but lacks."""
+    worker = placement.workers[worker_index]
+    owners = [
+        worker_index,
+        *(i for i, backup in enumerate(placement.backups) if backup == worker_index),
+    ]
+    indexes_by_source: dict[WorkerInfo, list[int]] = defaultdict(list)
+    for owner in owners:
+        for index in placement.shards[owner]:
+            if index in holders and worker not in holders[index]:
+                # A holder outside the placement may be slow or half reachable.
+                source = max(holders[index], key=lambda w: w.worker_id in placement.worker_ids)
+                indexes_by_source[source].append(index)
+    return tuple(
+        AccumulatorSource(worker=source, chunk_indexes=tuple(indexes))
+        for source, indexes in indexes_by_source.items()
+    )

@@ -1,0 +1,406 @@
+"""The leader's contact with the workers: membership, reconciliation and commands."""
+
+import asyncio
+import logging
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple, NoReturn
+
+from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_first
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Address, Call, Network, Reply
+from blockfed.protocol.workers import (
+    RECONCILE,
+    AnyCommand,
+    Fold,
+    Reconcile,
+    WorkerInfo,
+    WorkerReport,
+)
+from blockfed.server.coordinator.workers.link_history import LinkHistory
+from blockfed.server.coordinator.workers.stragglers import StragglerDetector
+
+RECONCILE_INTERVAL_SECONDS = 1
+RETRY_INTERVAL_SECONDS = 0.2
+MIN_SUSPENSION_SECONDS = 5
+# Only sites can tell that such a worker is still unreachable, at the cost of a timeout for all.
+MIN_REPORTED_SUSPENSION_SECONDS = 60
+MIN_MACHINE_SUSPENSION_SECONDS = 20  # longer than the timeout that each new attempt costs
+MAX_SUSPENSION_SECONDS = 600
+MIN_REPORTING_SITES = 2
+MIN_STRAGGLER_SUSPENSION_SECONDS = 150  # longer than the rest of a round's transfers
+CRASH_LOOP_RESTART_COUNT = 3
+MIN_CRASH_LOOP_SUSPENSION_SECONDS = 30
+MAX_DRAIN_LOOP_SECONDS = 180  # between two starts; a later one after a drain was planned
+LATENCY_SMOOTHING = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class WorkerEntry:
+    info: WorkerInfo
+    report: WorkerReport | None = None  # None until its first reply
+    # The last time that it reported a chunk from or to a site. It starts at the registration,
+    # because sites' first reports may concern the previous process at this address.
+    active_at: float = field(default_factory=get_monotonic_time)
+    reconcile_seconds: float = 0  # a moving average, which no other worker affects
+    link_failure_count: int = 0  # failed transfers to or from other workers
+    reporting_sites: set[str] = field(default_factory=set)  # those that cannot reach it
+    lost: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class _LinkFailure(NamedTuple):
+    """The last failed transfer between two machines."""
+
+    failed_at: float
+    suspended_id: str
+    is_machine_suspended: bool
+
+
+class _ProcessStart(NamedTuple):
+    """The first registration of the latest process at an address."""
+
+    worker_id: str
+    registered_at: float
+    restart_count: int  # consecutive ones
+    has_drained: bool = False
+    previous_interval: float = 0  # in seconds, since the previous registration
+
+    @property
+    def stable_seconds(self) -> float:
+        """The uptime after which a crash loop counts as ended."""
+        return max(2 * self.previous_interval, MIN_CRASH_LOOP_SUSPENSION_SECONDS)
+
+
+class WorkerPool:
+    """A worker is a member while it answers. A suspended one only serves its accumulators."""
+
+    def __init__(
+        self,
+        network: Network,
+        timeout: float,
+        build_reconcile: Callable[[WorkerInfo], Reconcile],
+        on_report: Callable[[WorkerInfo, WorkerReport], None],
+        on_change: Callable[[], None],
+        on_loss: Callable[[WorkerInfo], None] = lambda _: None,
+    ) -> None:
+        self.members: dict[str, WorkerEntry] = {}  # by worker ID
+        self.update_bytes = 0  # of the largest possible update
+        self.sole_holder_ids: set[str] = set()  # while their accumulators are being copied
+        self._network = network
+        self._timeout = timeout
+        self._build_reconcile = build_reconcile
+        self._on_report = on_report
+        self._on_change = on_change
+        self._on_loss = on_loss
+        self._new_members: asyncio.Queue[WorkerEntry] = asyncio.Queue()
+        self._generation = 0  # of the state that a reconcile carries
+        self._generation_changed = Signal()
+        self._suspensions: dict[str, tuple[float, float]] = {}  # by worker ID: (end, duration)
+        self._link_failures: dict[frozenset[str], _LinkFailure] = {}  # by pair of machines
+        self._link_history = LinkHistory(2 * MAX_SUSPENSION_SECONDS)
+        self._process_starts: dict[Address, _ProcessStart] = {}
+        self._stragglers = StragglerDetector()
+
+    async def run(self) -> NoReturn:
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                tasks.create_task(self._monitor_member(await self._new_members.get()))
+
+    def register_workers(self, workers: Iterable[WorkerInfo]) -> None:
+        for info in workers:
+            if info.worker_id not in self.members:
+                self.members[info.worker_id] = member = WorkerEntry(info)
+                self._new_members.put_nowait(member)
+                self._record_process_start(member)
+
+    def request_reconcile(self) -> None:
+        self._generation += 1
+        self._generation_changed.notify()
+
+    def list_responsive_members(self) -> list[WorkerEntry]:
+        return [member for member in self.members.values() if member.report]
+
+    def has_eligible_worker(self) -> bool:
+        return any(m.report and not m.report.is_draining for m in self.members.values())
+
+    def list_eligible_workers(self) -> list[WorkerInfo]:
+        """Return the workers that should own chunks. Suspended ones serve if no other can.
+
+        Those without a usable disk serve, from memory, if they are on most of the nodes.
+        Those whose staging budgets are below one update serve if all are.
+        """
+        now = get_monotonic_time()
+        workers = [m.info for m in self.members.values() if m.report and not m.report.is_draining]
+        workers = list(filter(self.can_stage_update, workers)) or workers
+        healthy = [w for w in workers if self._suspensions.get(w.worker_id, (0, 0))[0] <= now]
+        workers = healthy or workers
+        diskless_nodes = {w.address.node for w in workers if not self.has_usable_disk(w)}
+        if 2 * len(diskless_nodes) > len({worker.address.node for worker in workers}):
+            return workers
+        return list(filter(self.has_usable_disk, workers))
+
+    def can_stage_update(self, worker: WorkerInfo) -> bool:
+        """A worker checks this at its start, but knows only the initial model and encoding."""
+        return worker.memory_bytes + worker.disk_bytes >= self.update_bytes
+
+    def list_crash_looping_nodes(self) -> list[str]:
+        now = get_monotonic_time()
+        nodes = {
+            address.node
+            for address, start in self._process_starts.items()
+            if start.restart_count >= CRASH_LOOP_RESTART_COUNT
+            and now < start.registered_at + min(start.stable_seconds, MAX_SUSPENSION_SECONDS)
+        }
+        return sorted(nodes)
+
+    def is_disconnected(self, machine: str) -> bool:
+        """Return whether other machines answer, and the link to each one has failed."""
+        others = {member.info.machine for member in self.list_responsive_members()} - {machine}
+        return bool(others) and all(self._link_history.has_failure(machine, m) for m in others)
+
+    def has_usable_disk(self, worker: WorkerInfo) -> bool:
+        member = self.members.get(worker.worker_id)
+        return member is None or member.report is None or member.report.is_disk_usable
+
+    async def send_commands(
+        self, endpoint: Call[AnyCommand, Reply], commands: Sequence[AnyCommand], timeout: float
+    ) -> list[Reply]:
+        """Return all replies, or raise once any of the workers fails or is lost.
+
+        That includes one that has replied, because the others may still wait for it as a peer.
+        """
+        started_at, latencies = get_monotonic_time(), {}
+
+        async def send_timed_command(command: AnyCommand) -> Reply:
+            reply = await self.send_command(endpoint, command, timeout)
+            latencies[command.worker_id] = get_monotonic_time() - started_at
+            return reply
+
+        members = filter(None, (self.members.get(command.worker_id) for command in commands))
+        replies = await run_until_first(
+            run_all(map(send_timed_command, commands)), *map(self._raise_when_lost, members)
+        )
+        if any(isinstance(command, Fold) for command in commands):  # each has reached its backup
+            self._link_history.record_success(latencies)
+        self._suspend_straggler(latencies)
+        return replies
+
+    async def send_command(
+        self, endpoint: Call[AnyCommand, Reply], command: AnyCommand, timeout: float
+    ) -> Reply:
+        """Return the worker's reply. A failure suspends the worker that caused it."""
+        member = self.members.get(command.worker_id)
+        if member is None:
+            raise RequestError(ErrorCode.UNREACHABLE, f"worker {command.worker_id} is lost")
+        call = self._network.call(member.info.address, endpoint, command, timeout)
+        try:
+            return await run_until_first(call, self._raise_when_lost(member))
+        except RequestError as error:
+            if error.code is ErrorCode.PEER_UNREACHABLE:
+                self.report_link_failure(command.worker_id, error.node or "", str(error))
+            elif error.code is ErrorCode.NO_QUORUM:  # of the mask service, or only as seen by it
+                detail = f"worker {member.info.address}: {error.detail}"
+                raise RequestError(error.code, detail, node=command.worker_id) from None
+            elif error.code is not ErrorCode.MISSING_STATE:
+                self._suspend_members([member], str(error))
+            raise
+
+    def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
+        """Suspend a worker that several sites cannot reach and that exchanges chunks with none."""
+        unreachable = set(addresses)
+        members = [m for m in self.members.values() if m.info.address in unreachable]
+        if len(members) >= max(len(self.list_eligible_workers()), 2):
+            return  # the site reaches no worker, so its own network has failed
+        for member in members:
+            member.reporting_sites.add(site)
+            is_idle = get_monotonic_time() - member.active_at > self._timeout
+            if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
+                cause = f"unreachable for {len(member.reporting_sites)} sites"
+                self._suspend_members([member], cause, MIN_REPORTED_SUSPENSION_SECONDS)
+
+    def report_link_failure(
+        self,
+        caller_id: str,
+        callee_id: str,
+        cause: str,
+        *,
+        is_callee_needed: bool = False,
+        min_seconds: float = MIN_SUSPENSION_SECONDS,
+    ) -> None:
+        """Suspend one end of a broken link: the one that has been part of more of them.
+
+        A callee that has the only copy of some state stays. Once the suspension of one process has
+        not repaired the link between two machines, each failure suspends a whole machine. So does
+        one at a machine whose processes have failed with several others.
+        """
+        caller, callee = self.members.get(caller_id), self.members.get(callee_id)
+        if caller is None or callee is None:
+            return
+        caller.link_failure_count += 1
+        callee.link_failure_count += 1
+        is_callee_needed = is_callee_needed or callee_id in self.sole_holder_ids
+        ends = [caller] if is_callee_needed else [callee, caller]
+        now, eligible_workers = get_monotonic_time(), self.list_eligible_workers()
+        self._link_history.record_failure(caller.info, callee.info, now, self.members)
+        for end in ends:
+            other_end = callee if end is caller else caller
+            if self._link_history.is_isolated(end.info.machine, other_end.info.machine):
+                if any(worker.machine == end.info.machine for worker in eligible_workers):
+                    self.suspend_machine(end.info.worker_id, cause, min_seconds)
+                return
+        ends_at, duration = self._suspensions.get(callee_id, (now, 0))
+        is_source_suspended = ends_at - duration + self._timeout / 2 < now < ends_at
+        is_last_machine = {worker.machine for worker in eligible_workers} == {caller.info.machine}
+        if is_source_suspended and is_last_machine and callee.info.machine != caller.info.machine:
+            self.suspend_machine(caller_id, cause, min_seconds)  # the others then serve again
+            return
+        if any(end.info not in eligible_workers for end in ends):
+            return  # a concurrent failure has removed this link
+        member = max(ends, key=lambda end: end.link_failure_count)
+        worker_id = member.info.worker_id
+        machines = frozenset({caller.info.machine, callee.info.machine})
+        last = self._link_failures.get(machines)
+        is_repeated = (
+            last is not None
+            and len(machines) > 1
+            and now < last.failed_at + 2 * MAX_SUSPENSION_SECONDS
+            and last.suspended_id in self.members  # else that process had ended
+            and (last.is_machine_suspended or last.suspended_id != worker_id)
+        )
+        self._link_failures[machines] = _LinkFailure(now, worker_id, is_repeated)
+        if is_repeated:
+            self.suspend_machine(worker_id, cause, min_seconds)
+        else:
+            self._suspend_members([member], cause, min_seconds)
+
+    def suspend_machine(self, worker_id: str, cause: str, min_seconds: float = 0) -> None:
+        """Suspend every process on the machine of worker `worker_id`."""
+        if member := self.members.get(worker_id):
+            members = [m for m in self.members.values() if m.info.machine == member.info.machine]
+            self._suspend_members(members, cause, max(min_seconds, MIN_MACHINE_SUSPENSION_SECONDS))
+
+    def _record_process_start(self, member: WorkerEntry) -> None:
+        """Suspend a process in a crash loop until it has run longer than the previous one.
+
+        Each move of its share, at an exit and at a return, deletes that share's staged chunks.
+        """
+        info, now = member.info, get_monotonic_time()
+        previous = self._process_starts.get(info.address)
+        if previous and previous.worker_id == info.worker_id:
+            return
+        restart_count, interval = 0, now - previous.registered_at if previous else 0
+        if previous and interval < (
+            MAX_DRAIN_LOOP_SECONDS if previous.has_drained else 2 * MAX_SUSPENSION_SECONDS
+        ):
+            restart_count = previous.restart_count + 1
+        self._process_starts[info.address] = _ProcessStart(
+            info.worker_id, now, restart_count, previous_interval=interval
+        )
+        if restart_count >= CRASH_LOOP_RESTART_COUNT and self._has_staged_chunks():
+            cause = f"it has restarted {restart_count} times in quick succession"
+            self._suspend_members(
+                [member], cause, self._process_starts[info.address].stable_seconds
+            )
+
+    def _has_staged_chunks(self) -> bool:
+        reports = (member.report for member in self.members.values() if member.report)
+        return any(report.staged_memory_bytes or report.staged_disk_bytes for report in reports)
+
+    async def _monitor_member(self, member: WorkerEntry) -> None:
+        answered_at = get_monotonic_time()
+        while True:
+            generation, sent_at = self._generation, get_monotonic_time()
+            command = self._build_reconcile(member.info)
+            if member.info.credential_id in command.revoked_credentials:
+                self._remove_member(member, RequestError(ErrorCode.FORBIDDEN, "it is revoked"))
+                return
+            try:
+                report = await self._network.call(
+                    member.info.address, RECONCILE, command, self._timeout
+                )
+            except RequestError as error:
+                is_gone = error.code in (ErrorCode.CONNECTION_REFUSED, ErrorCode.STALE_COMMAND)
+                if is_gone or get_monotonic_time() - answered_at >= self._timeout:
+                    self._remove_member(member, error)
+                    return
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+                continue
+            answered_at = get_monotonic_time()
+            member.reconcile_seconds += LATENCY_SMOOTHING * (
+                answered_at - sent_at - member.reconcile_seconds
+            )
+            self._handle_report(member, report)
+            if generation == self._generation:
+                await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
+
+    def _handle_report(self, member: WorkerEntry, report: WorkerReport) -> None:
+        previous, member.report = member.report, report
+        if report.active_upload_ids or report.served_bytes:
+            member.active_at = get_monotonic_time()
+            member.reporting_sites.clear()
+        if report.is_draining and (start := self._process_starts.get(member.info.address)):
+            self._process_starts[member.info.address] = start._replace(has_drained=True)
+        self._on_report(member.info, report)
+        if mirror_id := report.unreachable_mirror_id:
+            cause = f"{member.info.address} cannot reach the mirror of its persisted chunks"
+            self.report_link_failure(
+                member.info.worker_id, mirror_id, cause, min_seconds=MIN_REPORTED_SUSPENSION_SECONDS
+            )
+        if (
+            previous is None
+            or previous.is_draining != report.is_draining
+            or previous.is_disk_usable != report.is_disk_usable
+        ):
+            self._on_change()
+
+    def _remove_member(self, member: WorkerEntry, error: RequestError) -> None:
+        logger.warning("worker %s is lost: %s", member.info.address, error)
+        del self.members[member.info.worker_id]
+        member.lost.set()
+        self._on_loss(member.info)
+        self._on_change()
+
+    def _suspend_straggler(self, latencies: dict[str, float]) -> None:
+        worker_ids = self._stragglers.find_suspects(latencies, get_monotonic_time())
+        if suspects := list(filter(None, map(self.members.get, worker_ids))):
+            member = max(suspects, key=lambda suspect: suspect.reconcile_seconds)
+            commanded = filter(None, map(self.members.get, latencies))
+            members = [other for other in commanded if other.info.machine == member.info.machine]
+            if not set(members).issubset(suspects):  # else its whole machine is slow
+                members = [member]
+            cause = "it is much slower than the other workers"
+            self._suspend_members(members, cause, MIN_STRAGGLER_SUSPENSION_SECONDS)
+
+    def _suspend_members(
+        self,
+        members: Sequence[WorkerEntry],
+        cause: str,
+        min_seconds: float = MIN_SUSPENSION_SECONDS,
+    ) -> None:
+        now, worker_ids = get_monotonic_time(), {member.info.worker_id for member in members}
+        self._suspensions = {
+            key: (end, duration)
+            for key, (end, duration) in self._suspensions.items()
+            if now < end + MAX_SUSPENSION_SECONDS
+        }
+        previous = [self._suspensions.get(worker_id, (now, 0)) for worker_id in worker_ids]
+        if all(now < end for end, _ in previous):
+            return
+        duration = min(max(4 * max(d for _, d in previous), min_seconds), MAX_SUSPENSION_SECONDS)
+        eligible_ids = {worker.worker_id for worker in self.list_eligible_workers()}
+        if eligible_ids and eligible_ids <= worker_ids:  # the others replace the last workers
+            self._suspensions = {key: (now, d) for key, (_, d) in self._suspensions.items()}
+        for member in members:
+            logger.warning(
+                "worker %s is suspended for %g s: %s", member.info.address, duration, cause
+            )
+            self._suspensions[member.info.worker_id] = (now + duration, duration)
+            member.reporting_sites.clear()
+        self._on_change()
+
+    @staticmethod
+    async def _raise_when_lost(member: WorkerEntry) -> NoReturn:
+        await member.lost.wait()
+        raise RequestError(ErrorCode.UNREACHABLE, f"worker {member.info.address} is lost")

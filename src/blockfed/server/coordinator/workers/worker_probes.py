@@ -1,0 +1,109 @@
+"""Asks the followers for workers' state that the leader cannot find, so that one of them leads."""
+
+import logging
+from collections.abc import Collection, Sequence
+from typing import TypeVar
+
+from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.persistence import LIST_PERSISTED, ListPersisted
+from blockfed.protocol.replicas import PROBE_WORKERS, WorkerProbe
+from blockfed.protocol.rpc import Address, Call, Network, Peer, Request
+from blockfed.protocol.sites import ChunkIndexes
+from blockfed.protocol.workers import LIST_ACCUMULATORS, ListAccumulators, WorkerInfo
+from blockfed.server.metadata.leadership import Election, LeadershipLostError
+
+LISTING_TIMEOUT_SECONDS = 2
+PROBE_TIMEOUT_SECONDS = 3
+REGISTRATION_LIFETIME_SECONDS = 10
+MAX_RESIGNATIONS_PER_ROUND = 3  # a follower that reaches the workers may be unable to lead
+
+Listing = TypeVar("Listing", bound=ChunkIndexes)
+
+logger = logging.getLogger(__name__)
+
+
+class WorkerProber:
+    """Both ends of `PROBE_WORKERS` at one replica. It outlives the replica's terms."""
+
+    def __init__(
+        self, name: str, replicas: Sequence[Address], network: Network, election: Election
+    ) -> None:
+        self._peers = [address for address in replicas if address.node != name]
+        self._network = network
+        self._election = election
+        # By worker ID, oldest first. A worker without a leader registers with every replica.
+        self._registrations: dict[str, tuple[WorkerInfo, float]] = {}
+        self._resigned_round_number = 0
+        self._resignation_count = 0
+
+    def record_registration(self, peer: Peer, worker: WorkerInfo) -> None:
+        self._expire_registrations()
+        if worker.address.node == peer.name:
+            self._registrations.pop(worker.worker_id, None)
+            worker = worker.replace(protocol_version=peer.protocol_version)
+            self._registrations[worker.worker_id] = worker, get_monotonic_time()
+
+    async def list_reachable_chunks(self, _: Peer, probe: WorkerProbe) -> ChunkIndexes:
+        """Return the chunks that this replica would find as the leader."""
+        if self._election.leader is None:  # without a quorum, it cannot take over
+            return ChunkIndexes(chunk_indexes=())
+        self._expire_registrations()
+        workers = {
+            worker.worker_id: worker
+            for worker in (*probe.workers, *(w for w, _ in self._registrations.values()))
+            if worker.protocol_version >= probe.feature_level
+        }
+        listings = await run_all(self._list_chunks(worker, probe) for worker in workers.values())
+        return ChunkIndexes(chunk_indexes=tuple(sorted(set[int]().union(*listings))))
+
+    async def find_follower(self, probe: WorkerProbe, indexes: Collection[int]) -> str | None:
+        """Return the name of a follower that finds every chunk of `indexes`."""
+        listings = await run_all(
+            self._request_listing(address, PROBE_WORKERS, probe, PROBE_TIMEOUT_SECONDS)
+            for address in self._peers
+        )
+        pairs = zip(self._peers, listings, strict=True)
+        return next((address.node for address, found in pairs if found.issuperset(indexes)), None)
+
+    def resign_for_follower(self, follower: str, subject: str, round_number: int) -> None:
+        """End the term, unless this replica has done so too often in round `round_number`."""
+        if round_number != self._resigned_round_number:
+            self._resigned_round_number, self._resignation_count = round_number, 0
+        if self._resignation_count < MAX_RESIGNATIONS_PER_ROUND:
+            self._resignation_count += 1
+            raise LeadershipLostError(f"{follower} reaches {subject}, and this replica does not")
+        logger.warning("%s reaches %s, but has not taken over", follower, subject)
+
+    def _expire_registrations(self) -> None:
+        oldest_time = get_monotonic_time() - REGISTRATION_LIFETIME_SECONDS
+        while self._registrations:
+            worker, registered_at = next(iter(self._registrations.values()))
+            if registered_at >= oldest_time:
+                return
+            del self._registrations[worker.worker_id]
+
+    async def _list_chunks(self, worker: WorkerInfo, probe: WorkerProbe) -> set[int]:
+        sequence_id, worker_id, timeout = (
+            probe.sequence_id,
+            worker.worker_id,
+            LISTING_TIMEOUT_SECONDS,
+        )
+        if probe.persisted_id is None:
+            command = ListAccumulators(
+                sequence_id=sequence_id, worker_id=worker_id, last_batch_ids=probe.last_batch_ids
+            )
+            return await self._request_listing(worker.address, LIST_ACCUMULATORS, command, timeout)
+        request = ListPersisted(
+            sequence_id=sequence_id, worker_id=worker_id, persisted_id=probe.persisted_id
+        )
+        return await self._request_listing(worker.address, LIST_PERSISTED, request, timeout)
+
+    async def _request_listing(
+        self, address: Address, endpoint: Call[Request, Listing], request: Request, timeout: float
+    ) -> set[int]:
+        try:
+            reply = await self._network.call(address, endpoint, request, timeout)
+        except RequestError:
+            return set()
+        return set(reply.chunk_indexes)

@@ -1,0 +1,1 @@
+"""What limits and records a site's egress: policy, masks and the privacy budget."""

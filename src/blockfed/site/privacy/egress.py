@@ -1,0 +1,143 @@
+"""The enforcement point: every update, evaluation and fault report is checked and logged here."""
+
+import hashlib
+import json
+import threading
+import weakref
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from blockfed.client.fetch import Profile
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.protocol.evaluation import EvaluationRequest
+from blockfed.protocol.sites import Declaration, Refusal, Telemetry
+from blockfed.site.pinned_profile import pin_profile
+from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.privacy.egress_log import EgressRecord, append_record
+from blockfed.site.privacy.policy import PolicyError, PolicyFile
+from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
+
+
+class EgressGuard:
+    """Each `authorize_` method raises, or returns once its record is in the log and synced.
+
+    Every call reads the policy again, and blocks.
+    """
+
+    def __init__(self, site_directory: Path) -> None:
+        self._directory = site_directory
+        self._pinned_profile: Profile | None = None
+        self._logged_entries: weakref.WeakSet[OutboxEntry] = weakref.WeakSet()
+        self._log_lock = threading.Lock()  # an upload and a persistence may authorize one entry
+
+    def check_profile(self, profile: Profile) -> None:
+        if profile != self._pinned_profile:
+            pin_profile(self._directory, profile)
+            self._pinned_profile = profile
+
+    def check_update(
+        self, record: OutboxRecord, is_resend: bool = False, *, is_charged: bool = False
+    ) -> PolicyFile:
+        """Return the policy that allows the update. A dry run calls only this.
+
+        `is_charged` states that the privacy ledger covers an update that it does not list.
+        """
+        policy_file = PolicyFile(self._directory, is_resend)
+        policy_file.check_declaration(record.declaration)
+        policy_file.check_lookup_tables(record.changed_tables)
+        if not is_charged:
+            self._read_epsilon(policy_file, record.declaration)
+        return policy_file
+
+    def authorize_update(
+        self, profile: Profile, entry: OutboxEntry, is_resumed: bool = False
+    ) -> None:
+        """Call this before each upload and persistence of `entry`. It is logged once."""
+        self.check_profile(profile)
+        policy_file = self.check_update(entry.record, is_resumed or entry in self._logged_entries)
+        policy_file.check_envelope(entry.declaration.envelope)
+        with self._log_lock:
+            if entry in self._logged_entries:
+                return
+            self._append_record(
+                policy_file,
+                kind="update",
+                is_resumed=is_resumed,
+                declaration=entry.declaration,
+                epsilon=self._read_epsilon(policy_file, entry.declaration),
+                payload_bytes=entry.estimate_size(profile.layout),
+                payload_digest=compute_payload_digest(entry.record.checksums),
+            )
+            self._logged_entries.add(entry)
+
+    def authorize_fault(self, declaration: Declaration, fault: Refusal) -> None:
+        policy_file = PolicyFile(self._directory)
+        if policy_file.policy.differential_privacy:
+            raise PolicyError("a fault report would bypass the noise of differential privacy")
+        policy_file.check_declaration(declaration)
+        self._append_record(policy_file, kind="fault", declaration=declaration, fault=fault)
+
+    def authorize_evaluation(self, request: EvaluationRequest) -> EvaluationRequest:
+        """Return the request to send, whose counts are rounded."""
+        policy_file = PolicyFile(self._directory)
+        request = request.replace(
+            example_counts=policy_file.policy.round_counts(request.example_counts)
+        )
+        self.check_evaluation(request, policy_file)
+        self._append_record(policy_file, kind="evaluation", evaluation=request)
+        return request
+
+    def check_evaluation(
+        self, request: EvaluationRequest, policy_file: PolicyFile | None = None
+    ) -> EvaluationRequest:
+        """Return `request` if the policy still allows it. Call this before each attempt."""
+        policy_file = policy_file or PolicyFile(self._directory)
+        policy_file.check_metrics(request.metrics)
+        policy_file.check_counts(request.example_counts)
+        return request
+
+    def is_rate_allowed(self) -> bool:
+        try:
+            names = PolicyFile(self._directory).policy.allowed_telemetry
+        except ConfigurationError:
+            return False
+        return names is None or "link_rate" in names
+
+    def build_telemetry(
+        self, declaration: Declaration, duty_cycle: float | None, link_rate: float | None
+    ) -> Telemetry | None:
+        """Return the figures that the policy allows, or None if there are none."""
+        try:
+            policy_file = PolicyFile(self._directory)
+            epsilon = self._read_epsilon(policy_file, declaration)
+        except (BlockfedError, OSError):  # telemetry must not fail an authorized update
+            return None
+        figures: dict[str, Any] = {"duty_cycle": duty_cycle, "link_rate": link_rate}
+        if budget := policy_file.policy.differential_privacy:
+            # The training time depends on the sampled records, and has no noise.
+            figures |= {"duty_cycle": None, "privacy_budget": (epsilon, budget.epsilon)}
+        if (allowed_names := policy_file.policy.allowed_telemetry) is not None:
+            figures = {name: figures.get(name) for name in allowed_names}
+        return Telemetry(**figures) if figures else None
+
+    def _read_epsilon(self, policy_file: PolicyFile, declaration: Declaration) -> float | None:
+        """Under differential privacy, raise unless the budget's ledger covers the update."""
+        if not policy_file.policy.differential_privacy:
+            return None
+        epsilons = BudgetLedger(self._directory).read_file().update_epsilons
+        if declaration.update_id not in epsilons:
+            policy_file.refuse_egress(
+                "the update is not from a PyTorch loop with a PrivateTrainer, or that job was "
+                "killed before the ledger recorded it",
+                "Use one, because of [differential_privacy]",
+            )
+        return epsilons[declaration.update_id]
+
+    def _append_record(self, policy_file: PolicyFile, **fields: Any) -> None:
+        append_record(self._directory, EgressRecord(policy_digest=policy_file.digest, **fields))
+
+
+def compute_payload_digest(checksums: Mapping[int, int]) -> str:
+    """Hash the payloads' checksums, by chunk index, which saves a pass over the payloads."""
+    return hashlib.sha256(json.dumps(sorted(checksums.items())).encode()).hexdigest()

@@ -1,0 +1,1 @@
+"""Keeps and sends an update until its outcome is final."""

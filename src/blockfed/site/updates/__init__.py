@@ -1,0 +1,1 @@
+"""Turns trained tensors into an encoded update."""

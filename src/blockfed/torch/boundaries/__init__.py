@@ -1,0 +1,1 @@
+"""Step boundaries, and what a loop saves when it is interrupted."""

@@ -1,0 +1,1 @@
+"""The evidence that a site trained a block on its own data."""

@@ -1,0 +1,131 @@
+"""The decision of which blocks a site declares.
+
+Enrollment and a positive count select a block, and its change counts whatever caused it. It is
+excluded only on direct evidence that no example trained it. Indirect evidence raises an error.
+"""
+
+import logging
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+from blockfed.errors import BlockfedError
+from blockfed.model.schema import format_names
+from blockfed.site.updates.block_changes import BlockChange
+from blockfed.torch.declarations.evidence import (
+    MIN_STEPS_WITHOUT_GRADIENT,
+    ReferenceReader,
+    RoundEvidence,
+)
+from blockfed.torch.declarations.gradients import GradientLog
+from blockfed.torch.declarations.inputs import BlockCalls, InputLog
+from blockfed.torch.tensors.binding import ModelBinding
+
+logger = logging.getLogger(__name__)
+
+
+class AmbiguousTrainingError(BlockfedError):
+    """`blocks` may have trained without data. Their values are unmodified and unsent."""
+
+    def __init__(self, reasons: Mapping[str, str]) -> None:
+        super().__init__(reasons)
+        self.blocks = sorted(reasons)
+        self._reasons = reasons
+
+    def __str__(self) -> str:
+        details = "; ".join(f"{block!r} {self._reasons[block]}" for block in self.blocks)
+        return (
+            f"cannot tell whether blocks trained on data: {details}. In example_counts, give a "
+            f"missing modality the count 0, or give {format_names(self.blocks)} a count by name; "
+            "then submit again"
+        )
+
+
+class BlockSelection(NamedTuple):
+    example_counts: dict[str, int]  # by declared block
+    buffer_only_blocks: tuple[str, ...]  # declared, although their parameters did not train
+
+
+class BlockSelector:
+    """Selects the blocks that trained, once for each update of one module."""
+
+    def __init__(self) -> None:
+        self._gradient_log = GradientLog()
+        self._input_log = InputLog()
+        self._decaying_blocks: set[str] = set()
+        self._confirmed_blocks: set[str] = set()  # trained without ambiguity in an earlier round
+        self._reads_compiled_arguments = True  # until every changing block is confirmed
+
+    def start_round(self, binding: ModelBinding) -> None:
+        """Call this when the module equals the reference of the next `select_blocks`."""
+        self._gradient_log.start_round(binding.model)
+        self._input_log.start_round(binding)
+        self._input_log.reads_compiled_arguments = self._reads_compiled_arguments
+
+    def merge_inputs(self, inputs: Mapping[str, BlockCalls]) -> None:
+        """Add what another rank has read."""
+        self._input_log.merge_inputs(inputs)
+
+    def close(self) -> None:
+        """Remove the global forward hooks, which otherwise last until garbage collection."""
+        self._input_log.close()
+
+    def select_blocks(
+        self,
+        binding: ModelBinding,
+        read_reference: ReferenceReader,
+        block_counts: Mapping[str, int],
+        explicit_blocks: Collection[str] = (),
+    ) -> BlockSelection:
+        """Return the entries of `block_counts` to declare, or raise `AmbiguousTrainingError`.
+
+        `read_reference` returns the values that a tensor would have without the site's training.
+        Any change declares one of `explicit_blocks`.
+        """
+        evidence = RoundEvidence(
+            binding, read_reference, self._gradient_log, self._input_log, self._decaying_blocks
+        )
+        for config in binding.schema.blocks:
+            has_gradient = self._input_log.blocks[config.name].has_gradient
+            if config.labels and has_gradient and block_counts.get(config.name) == 0:
+                message = "block %s had a gradient, but its count is 0; it needs the labels %s"
+                logger.warning(message, config.name, format_names(config.labels))
+        counts, buffer_only_blocks, decaying_blocks = {}, [], set()
+        for block in (name for name in block_counts if _is_eligible(binding, name, block_counts)):
+            is_explicit = block in explicit_blocks
+            change = evidence.classifier.classify_block(block, is_explicit)
+            if change is BlockChange.NONE:
+                logger.info("block %s is not declared: its values did not change", block)
+                continue
+            reason = None if is_explicit else evidence.find_exclusion(block)
+            if reason or change is BlockChange.DECAY:
+                decaying_blocks.add(block)
+                logger.warning(
+                    "block %s is not declared: %s; its name in example_counts would declare it",
+                    block,
+                    reason or "it changed without a gradient from examples",
+                )
+                continue
+            counts[block] = block_counts[block]
+            if change is BlockChange.BUFFERS:
+                logger.info("block %s is declared with its buffers only", block)
+                buffer_only_blocks.append(block)
+        # Once a block has trained on data, a round without any does not contradict its count.
+        new_blocks = counts.keys() - explicit_blocks - self._confirmed_blocks
+        if reasons := {key: text for key in new_blocks if (text := evidence.find_ambiguity(key))}:
+            raise AmbiguousTrainingError(reasons)
+        if not 0 < self._gradient_log.step_count < MIN_STEPS_WITHOUT_GRADIENT:
+            self._confirmed_blocks |= new_blocks
+        self._decaying_blocks = decaying_blocks
+        unconfirmed_blocks = (new_blocks | decaying_blocks) - self._confirmed_blocks
+        self._reads_compiled_arguments = bool(unconfirmed_blocks) or not counts
+        return BlockSelection(counts, tuple(buffer_only_blocks))
+
+
+def _is_eligible(binding: ModelBinding, block: str, block_counts: Mapping[str, int]) -> bool:
+    if block_counts[block] == 0:
+        logger.debug("block %s is not declared: its example count is 0", block)
+    elif block in binding.absent_blocks:
+        logger.debug("block %s is not declared: the module does not have it", block)
+    elif block not in binding.permitted_blocks:
+        logger.warning("block %s is not declared: the site lacks its modalities", block)
+    return block_counts[block] > 0 and block in binding.permitted_blocks

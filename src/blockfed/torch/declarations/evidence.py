@@ -1,0 +1,327 @@
+"""What a round's observed calls, gradients and values show about the data of each block."""
+
+import copy
+from collections.abc import Callable, Collection
+from functools import cached_property
+
+import torch
+from torch import Tensor, nn
+from torch.nn.modules.conv import _ConvNd
+
+from blockfed.site.updates.block_changes import MIN_DECAY_BITS, BlockClassifier, Gradient
+from blockfed.site.updates.changes import ChangeKind
+from blockfed.torch.declarations.gradients import GradientLog
+from blockfed.torch.declarations.inputs import InputKind, InputLog
+from blockfed.torch.declarations.script_flow import ScriptFlow
+from blockfed.torch.tensors.arrays import convert_to_array
+from blockfed.torch.tensors.binding import ModelBinding
+
+# A layer before a zero-initialized one, as in LoRA, has no gradient in the first steps.
+MIN_STEPS_WITHOUT_GRADIENT = 3
+MIN_BIAS_STEP_RATIO = 100  # to the part of its weight's step that decay does not explain
+MIN_FIXED_INPUT_SIZE = 8  # rows and columns of a weight
+MAX_FIXED_INPUT_ERROR = 1e-3  # relative to its change
+
+ReferenceReader = Callable[[str], Tensor]  # by the schema's tensor name
+
+
+class RoundEvidence:
+    """`decaying_blocks` had no gradient in the previous round, and may have optimizer state."""
+
+    def __init__(
+        self,
+        binding: ModelBinding,
+        read_reference: ReferenceReader,
+        gradient_log: GradientLog,
+        input_log: InputLog,
+        decaying_blocks: Collection[str],
+    ) -> None:
+        def get_gradient(name: str) -> Gradient:
+            block = binding.schema.tensors[name].block
+            gradient = gradient_log.get_gradient(binding.tensors[name])
+            is_uncalled = input_log.is_complete(block) and not input_log.blocks[block].modules
+            if gradient is Gradient.NONZERO and is_uncalled:
+                return Gradient.UNCALLED
+            is_decaying = gradient is Gradient.UNKNOWN and block in decaying_blocks
+            return Gradient.ZERO_IN_PART if is_decaying else gradient
+
+        # The module has no values for the tensors that it holds quantized.
+        tensors = {
+            key: value for key, value in binding.schema.tensors.items() if key in binding.tensors
+        }
+        # No closure refers to `self`: a reference cycle would keep the base version in memory.
+        self.classifier = BlockClassifier(
+            binding.schema.model_copy(update={"tensors": tensors}),
+            lambda name: convert_to_array(read_reference(name)),
+            lambda name: convert_to_array(binding.tensors[name]),
+            get_gradient,
+            lambda name: not binding.tensors[name].requires_grad,
+        )
+        self._binding, self._read_reference = binding, read_reference
+        self._gradient_log, self._input_log = gradient_log, input_log
+        self._modalities = {block.name: block.modalities for block in binding.schema.blocks}
+
+    def find_exclusion(self, block: str) -> str | None:
+        """Return the observation that shows that no example trained `block`, if there is one."""
+        calls = self._input_log.blocks[block]
+        if self._input_log.has_other_ranks:
+            return None
+        has_zero_gradient = calls.has_zero_gradient and not calls.has_gradient
+        if has_zero_gradient and self._is_recorded(block) and not self._is_edited(block):
+            return "the gradient of its output was zero"
+        return self._select_evidence(block)._find_fixed_input(block)
+
+    def find_ambiguity(self, block: str) -> str | None:
+        """Return an indirect sign that `block` got a placeholder for one of its modalities."""
+        calls = self._input_log.blocks[block]
+        if not self._modalities[block]:
+            return None
+        if (reason := self._find_fixed_input(block)) and not self._has_remote_data(block):
+            return f"had no data on this rank: {reason}"
+        if source := self._select_evidence(block)._find_noise_source(block):
+            return f"may have read only the output of {source!r} for a fixed input"
+        if not calls.modules and (name := self._find_weight_with_fixed_input(block)):
+            return f"changed {name!r} as if every example had the same input"
+        if modality := self._find_script_placeholder(block):
+            return f"got the same input in every example for the modality {modality!r}"
+        if calls.has_read_data or not (reason := self._find_layer_without_input(block)):
+            return None
+        weight_ids = self._input_log.data_flow.entry_weight_ids | calls.zero_input_weight_ids
+        if self._has_trained_weight(block, weight_ids | self._list_script_weight_ids(block)):
+            return None
+        return None if self._replay._input_log.blocks[block].has_read_data else reason
+
+    @cached_property
+    def _replay(self) -> "RoundEvidence":
+        evidence = copy.copy(self)
+        evidence._input_log = self._input_log.replay_compiled_calls(self._binding)
+        return evidence
+
+    @cached_property
+    def _script_flows(self) -> list[ScriptFlow]:
+        log = self._input_log
+        return [ScriptFlow(calls, log.data_flow.owners) for calls in log.script_calls.values()]
+
+    def _list_script_weight_ids(self, block: str) -> set[int]:
+        """Return the entry layers that read data. One argument may also hold a placeholder."""
+        ids = {key for flow in self._script_flows for key in flow.data_weight_ids}
+        return {
+            id(tensor)
+            for name, tensor in self._binding.block_tensors[block].items()
+            if id(tensor) in ids and not _has_fixed_input(self._read_reference(name), tensor)
+        }
+
+    def _find_script_placeholder(self, block: str) -> str | None:
+        """Return a modality of `block` whose blocks only fixed arguments of TorchScript reached."""
+        log = self._input_log
+        for modality in self._modalities[block] if log.has_script_calls_only else ():
+            blocks = set(self._list_modality_blocks(modality))
+            if (
+                not any(log.blocks[name].modules for name in blocks)
+                and any(blocks & flow.input_blocks for flow in self._script_flows)
+                and not any(blocks & flow.data_blocks for flow in self._script_flows)
+            ):
+                return modality
+        return None
+
+    def _select_evidence(self, block: str) -> "RoundEvidence":
+        """A replay stands for the round if its fixed inputs are arguments, which every call shows.
+
+        An input that the module selects or masks itself may have had data in another batch.
+        """
+        log, blocks = self._input_log, self._list_related_blocks(block)
+        if not log.can_replay_fixed_inputs or any(log.blocks[name].modules for name in blocks):
+            return self
+        records = self._replay._input_log.blocks.values()
+        return self if any(calls.has_own_fixed_input for calls in records) else self._replay
+
+    def _find_weight_with_fixed_input(self, block: str) -> str | None:
+        """Decide by the layers through which inputs enter `block`, or else by its first layer."""
+        names = {id(tensor): name for name, tensor in self._binding.block_tensors[block].items()}
+        modules = (x for x in self._binding.model.modules() if not isinstance(x, nn.Embedding))
+        weights = (dict(module._parameters.items()).get("weight") for module in modules)
+        ids = [id(x) for x in weights if x is not None and x.dim() > 1 and id(x) in names]
+        entry_ids = [key for key in ids if key in self._input_log.data_flow.entry_weight_ids]
+        entry_names = [names[key] for key in entry_ids or ids[:1]]
+        entry_names = [x for x in entry_names if self.classifier.has_trained([x])] or entry_names
+        tensors = self._binding.tensors
+        is_fixed = all(_has_fixed_input(self._read_reference(x), tensors[x]) for x in entry_names)
+        return entry_names[0] if entry_names and is_fixed else None
+
+    def _has_trained_weight(self, block: str, weight_ids: Collection[int]) -> bool:
+        names, tensors = self.classifier.list_parameters(block), self._binding.tensors
+        return self.classifier.has_trained(x for x in names if id(tensors[x]) in weight_ids)
+
+    def _list_related_blocks(self, block: str) -> set[str]:
+        return {block}.union(*map(self._list_modality_blocks, self._modalities[block]))
+
+    def _find_fixed_input(self, block: str) -> str | None:
+        kinds = self._input_log.blocks[block].input_kinds
+        if kinds == {InputKind.ZERO} and self._is_recorded(block):
+            return "its input was zero"
+        if kinds and (modality := self._find_placeholder(block, InputKind.UNIFORM_ACTIVATION)):
+            return f"every example had the same input for the modality {modality!r}"
+        return None
+
+    def _find_noise_source(self, block: str) -> str | None:
+        """Return a block whose dropout may explain all variation in a modality of `block`."""
+        modality = self._find_placeholder(block, InputKind.DATA)
+        for source in self._list_modality_blocks(modality) if modality else ():
+            calls, tensors = self._input_log.blocks[source], self._binding.block_tensors
+            if calls.adds_noise and max(calls.input_kinds) < InputKind.ACTIVATION:
+                # A frozen block's output has no gradient function, and so looks like data.
+                is_frozen = not any(tensor.requires_grad for tensor in tensors[source].values())
+                if is_frozen or self._find_placeholder(block, InputKind.ACTIVATION):
+                    return source
+        return None
+
+    def _has_remote_data(self, block: str) -> bool:
+        """Return whether weights trained that zeros on every rank would have left untrained."""
+        records = {name: self._input_log.blocks[name] for name in self._list_related_blocks(block)}
+        if any(self._has_trained_weight(k, x.zero_input_weight_ids) for k, x in records.items()):
+            return True
+        return all(
+            calls.input_kinds.isdisjoint({InputKind.ZERO_INDEXES, InputKind.PLACEHOLDER})
+            and self.classifier.has_trained([name])
+            for other, calls in records.items()
+            for name in self.classifier.list_parameters(other)
+            if self._binding.tensors[name].ndim > 1
+        )
+
+    def _list_modality_blocks(self, modality: str) -> list[str]:
+        return [block for block, names in self._modalities.items() if names == (modality,)]
+
+    def _find_placeholder(self, block: str, max_kind: InputKind) -> str | None:
+        """Return a modality of `block` that had a fixed input, and no input above `max_kind`."""
+        # A fixed input that is not zero stands for a missing one only beside another's data.
+        has_data = any(InputKind.DATA in x.input_kinds for x in self._input_log.blocks.values())
+        max_fixed_kind = InputKind.PLACEHOLDER if has_data else InputKind.ZERO_INDEXES
+        for modality in self._modalities[block]:
+            blocks = self._list_modality_blocks(modality)
+            records = [self._input_log.blocks[name] for name in blocks]
+            kinds = {kind for calls in records for kind in calls.input_kinds}
+            modules = (module for calls in records for module in calls.modules.values())
+            if (
+                kinds
+                and min(kinds) <= max_fixed_kind
+                and max(kinds) <= max_kind
+                # A table alone, with a fixed index, is a learned vector such as a modality token.
+                and not all(isinstance(module, nn.Embedding) for module in modules)
+                and all(map(self._is_recorded, set(blocks) & self._binding.shared_blocks))
+            ):
+                return modality
+        return None
+
+    def _is_recorded(self, block: str) -> bool:
+        """Return whether each trained parameter of `block` is in a module with recorded calls."""
+        modules = self._input_log.blocks[block].modules.values()
+        ids = {id(parameter) for module in modules for parameter in module.parameters()}
+        names, tensors = self.classifier.list_parameters(block), self._binding.tensors
+        other_names = (name for name in names if id(tensors[name]) not in ids)
+        return self._input_log.is_complete(block) and not self.classifier.has_trained(other_names)
+
+    def _is_edited(self, block: str) -> bool:
+        """Return whether something other than an optimizer step is known to have trained it."""
+        return self.classifier.has_trained(
+            name
+            for name in self.classifier.list_parameters(block)
+            if self._gradient_log.get_gradient(self._binding.tensors[name]) is Gradient.ZERO_IN_PART
+        )
+
+    def _find_layer_without_input(self, block: str) -> str | None:
+        """Describe a layer whose input was constant. Another layer of `block` may have had data."""
+        classifier, tensors = self.classifier, self._binding.block_tensors[block]
+        names = {id(tensor): name for name, tensor in tensors.items()}
+        weight_names = []
+        for module in self._binding.model.modules():
+            members = (*module._parameters.items(), *module._buffers.items())
+            layer = {key: names[id(tensor)] for key, tensor in members if id(tensor) in names}
+            weight, bias = (layer.get(key, layer.get(f"{key}_ih_l0")) for key in ("weight", "bias"))
+            variance = layer.get("running_var")
+            if variance and _has_zero_variance(self._read_reference(variance), tensors[variance]):
+                return f"measured no variance in {variance!r}"
+            if weight and self._has_zero_input(module, weight, bias):
+                weight_names.append(weight)
+        if not weight_names:
+            return None
+        matrices = [name for name in classifier.list_parameters(block) if tensors[name].ndim > 1]
+        if len(weight_names) > 1 and not classifier.has_changed(matrices):
+            return None  # after a trained bias the input is not zero, so only biases were optimized
+        is_small = all(tensors[name].numel() < MIN_DECAY_BITS for name in weight_names)
+        if is_small and all(classifier.has_trained([name]) for name in matrices):
+            return None  # a short scale alone may be unchanged by chance
+        return f"trained without a gradient for {weight_names[0]!r}, as with zero input"
+
+    def _has_zero_input(self, module: nn.Module, weight: str, bias: str | None) -> bool:
+        """A weight's gradient is a product with the layer's input, and a bias's gradient is not."""
+        log, tensors = self._gradient_log, self._binding.tensors
+        gradient = log.get_gradient(tensors[weight])
+        has_zero_gradient = gradient in (Gradient.ZERO, Gradient.ZERO_IN_PART)
+        if bias is None:
+            has_steps = log.step_count >= MIN_STEPS_WITHOUT_GRADIENT
+            return has_zero_gradient and has_steps and isinstance(module, nn.Linear | _ConvNd)
+        if (bias_gradient := log.get_gradient(tensors[bias])) is not Gradient.UNKNOWN:
+            return has_zero_gradient and bias_gradient is Gradient.NONZERO
+        return tensors[weight].requires_grad and self._has_trained_bias_only(weight, bias)
+
+    def _has_trained_bias_only(self, weight: str, bias: str) -> bool:
+        """Decide by values. Neither rounding nor decay may have hidden a step of the weight."""
+        classifier, tensors = self.classifier, self._binding.tensors
+        kind, is_scale = classifier.get_change(weight).kind, tensors[weight].ndim == 1
+        if not kind < ChangeKind.POSSIBLE_DECAY <= classifier.get_change(bias).kind:
+            return False
+        is_half = tensors[weight].itemsize < 4
+        if is_half if is_scale else classifier.has_trained([weight]):
+            return False  # in 16 bits, a norm layer's values near 1 resolve few steps
+        old, old_bias = (self._read_reference(name).to(tensors[name]) for name in (weight, bias))
+        old, new = old.detach().float(), tensors[weight].detach().float()
+        if kind is ChangeKind.NORMALIZED_DECAY:  # the gradient outweighed a similar decay
+            return bool(2 * old_bias.abs().mean() > old.abs().mean())
+        rate = (((old - new) * old).sum() / old.square().sum()).nan_to_num()
+        residual = (old - new - rate * old).abs().mean()
+        magnitude = 4 * old.abs().min() if is_half else MIN_BIAS_STEP_RATIO * old.abs().mean()
+        resolution = torch.finfo(tensors[weight].dtype).eps * magnitude
+        bias_step = (tensors[bias].detach() - old_bias).abs().mean()
+        if is_scale and (old - new).abs().mean() > bias_step:
+            return False  # equal values decay proportionally under Adam with L2, too
+        return bool(bias_step > MIN_BIAS_STEP_RATIO * residual + resolution)
+
+
+def _has_fixed_input(reference: Tensor, weight: Tensor) -> bool:
+    """The first columns exclude most data quickly, but may belong to an image's constant border."""
+    old, new = (x.detach()[:64].flatten(1) for x in (reference, weight))
+    return all(_has_uniform_rows(old[:, :end].cpu(), new[:, :end].cpu()) for end in (256, None))
+
+
+def _has_uniform_rows(old: Tensor, new: Tensor) -> bool:
+    """Return whether each row of the change has one magnitude, apart from weight decay.
+
+    So it is with any fixed input under Adam, and with a blank one under every optimizer. Data under
+    Adam can give all elements one magnitude, but not each row its own.
+    """
+    if min(new.shape) < MIN_FIXED_INPUT_SIZE or new.itemsize < 4:
+        return False
+    old = old.to(new).double()
+    change = new.double() - old
+    signs = change[change.norm(dim=1).argmax()].sign()
+    centered_change, centered_old = (x - x.mean(1, True) for x in (change * signs, old * signs))
+    rate = ((centered_change * centered_old).sum() / centered_old.square().sum()).nan_to_num()
+    steps = (change - rate * old) * signs
+    magnitudes = steps.mean(1).abs()
+    magnitudes = magnitudes[magnitudes > magnitudes.max() / 100]  # other units are inactive
+    residual = (centered_change - rate * centered_old).norm()
+    return (
+        len(magnitudes) > 2
+        and bool(signs.all())
+        and bool(residual < MAX_FIXED_INPUT_ERROR * steps.norm())
+        and bool(magnitudes.std() > magnitudes.mean() / 20)
+    )
+
+
+def _has_zero_variance(reference: Tensor, running_variance: Tensor) -> bool:
+    """Return whether every channel shrank by one factor, as it does if batches have no variance."""
+    if running_variance.numel() < 2 or running_variance.itemsize < 4:
+        return False  # in 16 bits, real variances that are similar look proportional too
+    old, new = reference.to(running_variance), running_variance.detach()
+    factor = float(new.sum() / old.sum())
+    return factor < 0.999 and torch.allclose(new, factor * old, rtol=1e-5, atol=1e-10)

@@ -1,0 +1,108 @@
+"""A `join_continuously` block for trainers that own the loop and call hooks."""
+
+import contextlib
+from collections.abc import Callable, Collection, Iterator, Mapping
+from fnmatch import fnmatchcase
+from pathlib import Path
+from typing import Any, SupportsFloat
+
+from torch import nn
+
+from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
+from blockfed.torch.loops.continuous import ContinuousSite, join_continuously
+from blockfed.torch.loops.examples import BatchCounter, StepExamples
+
+# By site directory. A trainer without an exception hook leaves its block open when it raises.
+_open_callbacks: dict[Path, "ContinuousCallback"] = {}
+
+
+class ContinuousCallback:
+    """`options` go to `join_continuously`. It can be pickled until training starts.
+
+    `select_module` returns the federation's model, if that is a part of the trainer's module.
+    Updates report the logged values whose names match a glob pattern in `metric_names`.
+    """
+
+    def __init__(
+        self,
+        site_directory: str | Path,
+        example_counts: Mapping[str, int],
+        *,
+        select_module: Callable[[Any], nn.Module] | None = None,
+        metric_names: Collection[str] = ("*loss*",),
+        **options: Any,
+    ) -> None:
+        super().__init__()
+        self.site: ContinuousSite | None = None  # while training runs
+        self._site_directory = Path(site_directory).resolve()
+        self._arguments, self._options = (self._site_directory, example_counts), options
+        self._select_module = select_module
+        patterns = [metric_names] if isinstance(metric_names, str) else metric_names
+        self._metric_patterns = [pattern.lower() for pattern in patterns]
+        self._reported_names: set[str] = set()
+        self._is_in_site_call = False  # which may run `on_version`
+        self._block = contextlib.ExitStack()
+
+    def start_training(
+        self, model: nn.Module, data_loader: object = None, rank_count: int = 1
+    ) -> None:
+        """Call it after the trainer has restored its checkpoint, which the version replaces."""
+        if previous := _open_callbacks.get(self._site_directory):
+            previous.end_training(GeneratorExit())
+        self.batch_counter = BatchCounter(data_loader, rank_count)
+        module = self._select_module(model) if self._select_module else model
+        block = join_continuously(module, *self._arguments, **self._options)
+        with self._enter_site_call():
+            self.site = self._block.enter_context(block)
+        _open_callbacks[self._site_directory] = self
+
+    def record_metrics(self, logged_values: Mapping[str, Any]) -> None:
+        """Pass the selected scalars to the next update, as far as its limits allow."""
+        for name, value in logged_values.items():
+            if (
+                self.site is not None
+                and not self._is_in_site_call  # values that `on_version` logs describe the version
+                and isinstance(value, SupportsFloat)
+                and any(fnmatchcase(name.lower(), pattern) for pattern in self._metric_patterns)
+                and len(name) <= MAX_LABEL_LENGTH
+                and len(self._reported_names | {name}) <= MAX_METRIC_COUNT
+            ):
+                self._reported_names.add(name)
+                self.site.record_metrics({name: value})
+
+    def finish_step(self, example_count: StepExamples = None) -> None:
+        """Without `example_count`, it is estimated from the batches in `batch_counter`."""
+        assert self.site is not None, "start_training was not called"
+        if example_count is None:
+            example_count = self.batch_counter.finish_step(self.site.example_counts)
+        with self._enter_site_call():
+            self.site.finish_step(example_count=example_count)
+
+    def copy_unchanged_progress(self) -> None:
+        """Like `copy_progress`, for a hook that may follow another callback's swap of weights."""
+        if self.site and not self._is_in_site_call:
+            boundary = self.site._boundary
+            if not boundary.has_copy and boundary.matches_module():
+                self.site.copy_progress()
+
+    def end_training(self, error: BaseException | None = None) -> None:
+        """Leave the block. It ends as it would with `error` raised in it."""
+        if _open_callbacks.get(self._site_directory) is self:
+            del _open_callbacks[self._site_directory]
+        self.site = None
+        if error is None:
+            self._block.close()
+        else:
+            self._block.__exit__(type(error), error, error.__traceback__)
+
+    @contextlib.contextmanager
+    def _enter_site_call(self) -> Iterator[None]:
+        """Leave the block if the call raises, because a trainer may have no hook for that."""
+        self._is_in_site_call = True
+        try:
+            yield
+        except BaseException as error:
+            self.end_training(error)
+            raise
+        finally:
+            self._is_in_site_call = False

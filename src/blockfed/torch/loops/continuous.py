@@ -1,0 +1,454 @@
+"""The loop in which a site trains through the whole round."""
+
+import contextlib
+import logging
+import sys
+import time
+from collections.abc import Callable, Collection, Iterator, Mapping
+from enum import IntEnum
+from pathlib import Path
+from typing import SupportsFloat
+
+from torch import nn
+
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.site.client import Client
+from blockfed.site.updates.counts import validate_count
+from blockfed.torch.boundaries.boundary import Boundary, find_private_paths
+from blockfed.torch.boundaries.failed_runs import end_failed_run
+from blockfed.torch.boundaries.private_saver import PrivateSaver
+from blockfed.torch.boundaries.termination import termination
+from blockfed.torch.declarations.declaration import AmbiguousTrainingError, BlockSelector
+from blockfed.torch.loops.evaluation_state import preserve_training_state, use_training_mode
+from blockfed.torch.loops.examples import StepExamples, convert_step_examples
+from blockfed.torch.loops.limits import IterateCopies
+from blockfed.torch.loops.merger import Merger
+from blockfed.torch.loops.session import SAVE_ERRORS, SiteSession
+from blockfed.torch.loops.step_mask import find_parameter_blocks, mask_steps
+from blockfed.torch.optim.schedule_free import OptimizerModes
+from blockfed.torch.optim.steps import observe_step_starts
+from blockfed.torch.optim.weight_copies import TensorWriter
+from blockfed.torch.parallel.exit_barrier import BoundaryMatch
+from blockfed.torch.parallel.ranks import RankGroup
+from blockfed.torch.tensors.statistics import find_frozen_layers, freeze_layers
+
+MISMATCH_MESSAGE = (
+    "the job was interrupted while the parameters differed from those at the last finish_step; "
+    "call site.copy_progress() before a validation that changes them"
+)
+
+VersionCallback = Callable[["ContinuousSite"], object]
+
+logger = logging.getLogger(__name__)
+
+
+class _Action(IntEnum):
+    SNAPSHOT = 1
+    MERGE = 2
+    EXIT = 3
+    LIMIT = 4
+    EXTEND_LIMITS = 5
+
+
+@contextlib.contextmanager
+def join_continuously(
+    model: nn.Module,
+    site_directory: str | Path,
+    example_counts: Mapping[str, int],
+    *,
+    steps_per_round: int | None = None,
+    on_version: VersionCallback | None = None,
+    timeout: float | None = None,
+    unchecked_tensors: Collection[str] = (),
+) -> Iterator["ContinuousSite"]:
+    """Load the latest version into `model`, and yield a site that exchanges updates as it trains.
+
+    An update starts in time for the round's deadline, or after `steps_per_round` steps if that is
+    sooner, and carries at most as many again. `on_version(site)` is called with each new version
+    loaded whole. Every rank of a process group must enter the block and call `finish_step`.
+
+    Leaving the block submits the remaining progress, or saves it for the site's next job if an
+    update is pending. So do SIGTERM, Ctrl-C and `sys.exit`, if the parameters are those of the last
+    `finish_step`, or after `copy_progress`. `timeout` limits each wait on entry, and the waits of
+    the exit in total. `unchecked_tensors` has glob patterns of parameters that the check for stale
+    weights skips.
+    """
+    if steps_per_round is not None and not validate_count("steps_per_round", steps_per_round):
+        raise ValueError(f"{steps_per_round=} must be positive")
+    if any(type(module).__name__ == "FullyShardedDataParallel" for module in model.modules()):
+        raise ConfigurationError(
+            "FullyShardedDataParallel is not supported; shard the module with fully_shard (FSDP2)"
+        )
+    end_failed_run(site_directory)
+    site = ContinuousSite(
+        model, Path(site_directory), example_counts, steps_per_round, on_version, timeout
+    )
+
+    def end_at_exit() -> None:
+        site._end_early(getattr(sys, "last_value", None) or SystemExit())  # an uncaught exception
+
+    with termination.watch_loop(end_at_exit, site._ranks.has_peers), site._resources:
+        try:
+            site._start(site_directory, unchecked_tensors)
+            yield site
+            site._finish()
+        except BaseException as error:
+            site._end_early(error)
+            raise
+
+
+class ContinuousSite:
+    """The value of a `join_continuously` block."""
+
+    _merger: Merger  # on the rank that owns the client
+    _private_saver: PrivateSaver
+
+    def __init__(
+        self,
+        model: nn.Module,
+        site_directory: Path,
+        example_counts: Mapping[str, int],
+        steps_per_round: int | None,
+        on_version: VersionCallback | None,
+        timeout: float | None,
+    ) -> None:
+        self.example_counts = dict(example_counts)  # may change between steps
+        self.base_version = 0  # the last version that was merged
+        self.frozen_blocks: frozenset[str] = frozenset()  # as of that version; updates omit them
+        self.paused_seconds = 0.0  # the total time in `finish_step`
+        self.limited_blocks: frozenset[str] = frozenset()  # further steps are left out of these
+        self._model = model
+        self._steps_per_round = steps_per_round
+        self._on_version = on_version
+        self._timeout = timeout
+        self._ranks = RankGroup(model)
+        self._iterates = IterateCopies(model)
+        self._boundary = Boundary(
+            model, site_directory.absolute() if self._ranks.is_owner else None
+        )
+        self._modes = OptimizerModes(model, self._boundary)
+        self._resources = contextlib.ExitStack()
+        self._metrics: dict[str, SupportsFloat] = {}
+        self._step_started_at = 0.0
+        self._is_ready = False  # False in a call, after its failure, and after the exit
+        self._is_running = False  # from the end of the entry until the last submission
+        self._is_consistent = True  # False in a merge or snapshot, and after its interruption
+        self._holds_whole_version = False
+        self._is_exit_shared = False  # every rank leaves the block after the same step
+        self._exit_started_at: float | None = None
+
+    @termination.defer_exit()
+    def finish_step(
+        self,
+        metrics: Mapping[str, SupportsFloat] | None = None,
+        *,
+        example_count: StepExamples = None,
+    ) -> None:
+        """Call this after each optimizer step. It may take a snapshot, or merge a new version.
+
+        It never waits for the network. The next update reports the last value of each metric.
+        `example_count` gives this step's examples on all ranks, for the example threshold and
+        `max_local_epochs`: one number for every modality, or a mapping by modality or block.
+        After `AmbiguousTrainingError`, training can continue with other `example_counts`.
+        After a SIGTERM that the program does not handle, it raises `SystemExit` on every rank.
+        """
+        if not self._is_ready:
+            raise BlockfedError(
+                "finish_step cannot be called in on_version, after the join_continuously block, "
+                "or after it has raised an error; enter a new block"
+            )
+        started_at = time.monotonic()
+        self._private_saver.record_boundary()
+        self._record_boundary()
+        step_counts = convert_step_examples(example_count, self.example_counts)
+        self._is_ready = False
+        self.record_metrics(metrics or {})
+        step_seconds = started_at - self._step_started_at
+        termination.finish_step(step_seconds)
+        action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
+        if action is not None:
+            with self._modes.enter_load_modes(self._ranks):
+                self._run_action(action, step_seconds)
+            self._record_boundary()
+        self._step_started_at, self._is_ready = time.monotonic(), True
+        self.paused_seconds += self._step_started_at - started_at
+
+    @termination.defer_exit()
+    def copy_progress(self) -> None:
+        """Call this on every rank before a validation that swaps or merges weights.
+
+        It copies the parameters to an unnamed file. An interruption before the next `finish_step`
+        restores them, and so keeps the finished steps.
+        """
+        if not self._is_ready:
+            raise BlockfedError(
+                "call copy_progress between two steps of a join_continuously block, not in "
+                "on_version"
+            )
+        self._copy_values()
+
+    def record_metrics(self, metrics: Mapping[str, SupportsFloat]) -> None:
+        """Set training metrics of the next update, without counting a step."""
+        self._metrics.update(metrics)
+
+    def wait_for_upload(self) -> None:
+        """Wait until the last update is accepted, for as long as the exit would."""
+        self._ranks.wait_on_owner(lambda: self._merger.wait_for_uploads(self._timeout))
+
+    def report_evaluation(
+        self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
+    ) -> None:
+        """In `on_version`, report `metrics` of version `base_version` in the background."""
+        if not self._holds_whole_version:
+            raise BlockfedError(
+                "call report_evaluation in the on_version callback of join_continuously; at other "
+                f"times the module differs from version {self.base_version}"
+            )
+        if self._ranks.is_owner:
+            self._merger.start_report(metrics, example_count)
+
+    def _record_boundary(self) -> None:
+        """After SIGTERM, the program may swap weights for a checkpoint on its way out."""
+        if termination.is_requested:
+            self._copy_values()
+        else:
+            self._boundary.record_state()
+
+    def _copy_values(self) -> None:
+        if not self._ranks.is_owner and self._ranks.module is self._model:
+            return  # a replica's values are never sent
+        try:
+            self._boundary.copy_values()
+        except OSError as error:
+            logger.warning("the parameters were not copied for an interruption: %s", error)
+
+    @use_training_mode
+    def _run_action(self, action: _Action | None, step_seconds: float) -> None:
+        if action == _Action.LIMIT:
+            self._ranks.gather_state()
+            paths, self.limited_blocks = self._ranks.run_on_owner(self._limit_blocks)
+            self._iterates.save_iterates(paths)
+            action = self._ranks.run_on_owner(lambda: self._select_transfer(step_seconds))
+        if action == _Action.EXIT:
+            self._ranks.gather_inputs()
+            self._is_exit_shared = True
+            termination.raise_exit()
+        if action is not None:
+            self._gather_counted_state()
+        if action == _Action.SNAPSHOT:
+            try:
+                self._ranks.run_on_owner(self._start_update)
+            except AmbiguousTrainingError as error:
+                error.add_note("With join_continuously, set those counts in site.example_counts.")
+                self._record_boundary()
+                self._is_ready = True
+                raise
+            TensorWriter(self._model).restart_copies()
+        elif action == _Action.MERGE:
+            self._merge_version()
+        elif action == _Action.EXTEND_LIMITS:
+            self._ranks.run_on_owner(lambda: self._merger.extend_limits())
+            self.limited_blocks = frozenset()
+
+    @use_training_mode
+    def _start(self, site_directory: str | Path, unchecked_tensors: Collection[str]) -> None:
+        frozen_paths: list[str] = []
+        parameter_blocks: dict[str, str] = {}
+
+        def connect_to_cluster() -> None:
+            after_client = self._resources.enter_context(contextlib.ExitStack())
+            client = Client(site_directory)
+            self._resources.callback(self._close_client, client)
+            selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
+            session = SiteSession(self._ranks.module, client, selector, self._timeout)
+            self._resources.enter_context(session.progress_store.track_job())
+            self._resources.callback(session.stop_sampling)
+            session.revert_check.exclude_tensors(session.binding, unchecked_tensors)
+            frozen_paths.extend(find_frozen_layers(session.binding))
+            parameter_blocks.update(find_parameter_blocks(session.binding))
+            self._merger = Merger(session, self.example_counts)
+            self._resources.callback(delattr, self, "_merger")  # frees both host copies
+            self._resources.callback(self._merger.close, after_client)
+            self._resources.callback(termination.defer_exit()(self._merger.save_snapshot))
+            self._resources.callback(session.save_after_interruption)
+
+        self._resources.callback(self._ranks.close)
+        self._resources.callback(self._modes.close)
+        self._resources.callback(self._boundary.discard_state)
+        self._resources.callback(setattr, self, "_is_ready", False)
+        self._resources.callback(setattr, self, "_holds_whole_version", False)
+        self._ranks.wait_on_owner(connect_to_cluster)
+        paths = self._ranks.run_on_owner(lambda: frozen_paths)
+        self._resources.enter_context(freeze_layers(self._model, paths))
+        self._boundary.private_paths = self._ranks.run_on_owner(
+            lambda: find_private_paths(self._merger._session.binding)
+        )
+        session = self._merger._session if self._ranks.is_owner else None
+        self._private_saver = PrivateSaver(session, self._ranks)
+        self._resources.callback(delattr, self, "_private_saver")
+        blocks = self._ranks.run_on_owner(lambda: parameter_blocks)
+        self._modes.shared_paths = blocks.keys()
+        self._ranks.observe_inputs(blocks, lambda: self._merger._session.selector)
+        self._resources.enter_context(mask_steps(self._model, blocks, lambda: self.limited_blocks))
+        self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
+        self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())
+        self._step_started_at, self._is_ready = time.monotonic(), True
+        self._is_running = True
+        observe_step_starts(termination)
+
+    @termination.defer_exit()
+    @use_training_mode
+    def _finish(self) -> None:
+        if not self._is_ready:
+            self._end_early(BlockfedError("finish_step has failed"))
+            return
+        self._is_ready, timeout = False, self._compute_exit_timeout()
+        self._boundary.record_state()
+        # The other half of the timeout remains for the upload that follows the merge.
+        self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
+        with self._modes.enter_load_modes(self._ranks):
+            self._gather_counted_state()
+            if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
+                self._merge_version()
+            self._ranks.run_on_owner(self._submit_progress)
+            self._is_running = False
+            self._ranks.wait_on_owner(self._save_and_close)
+
+    @termination.defer_exit()
+    @use_training_mode
+    def _end_early(self, error: BaseException) -> None:
+        """The other ranks may be anywhere, so the owner submits and saves without a merge."""
+        was_running, self._is_running = self._is_running, False
+        with self._resources, contextlib.ExitStack() as load_modes:
+            try:
+                if was_running:
+                    self._end_at_boundary(error, load_modes)
+                elif self._holds_whole_version and self._ranks.is_owner:  # on entry
+                    if not self._boundary.restore_values(is_private_only=True):
+                        self._merger._session.save_unverified_private_blocks()
+                    self._merger._session.save_after_interruption()
+            except SAVE_ERRORS as exit_error:  # must not replace `error`
+                logger.error("the training since the last update may be lost: %s", exit_error)
+
+    def _end_at_boundary(self, error: BaseException, load_modes: contextlib.ExitStack) -> None:
+        # In `on_version`, the progress of the shared blocks is not in the module.
+        is_whole = self._boundary.restore_values(is_private_only=self._holds_whole_version)
+        is_private = is_whole or self._boundary.restore_values(is_private_only=True)
+        drop_reason = None
+        is_consistent = self._holds_whole_version or self._is_consistent
+        if not (is_consistent and termination.is_orderly(error)):
+            drop_reason = f"the job ended with {error!r}"
+            if self._ranks.is_owner and self._ranks.host_copy:  # before the wait for other ranks
+                self._merger.save_snapshot()
+        elif is_whole:
+            try:
+                load_modes.enter_context(self._modes.enter_load_modes())
+            except ConfigurationError as mode_error:
+                is_whole, drop_reason = False, str(mode_error)
+        has_failed = not (termination.is_requested or isinstance(error, SystemExit))
+        match = self._ranks.gather_after_interruption(
+            BoundaryMatch(is_whole, is_private), has_failed
+        )
+        if not (drop_reason or match.is_whole):
+            drop_reason = MISMATCH_MESSAGE
+        if self._ranks.is_owner and not match.is_private:
+            self._merger._session.save_unverified_private_blocks()
+        if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited
+            self._ranks.wait_on_owner(lambda: self._submit_and_close(drop_reason))
+        elif self._ranks.is_owner:
+            self._submit_and_close(drop_reason)
+
+    def _submit_progress(self) -> None:
+        if self._merger.has_unsubmitted_progress:
+            self._start_update()
+
+    def _submit_and_close(self, drop_reason: str | None) -> None:
+        if drop_reason:
+            self._merger.log_dropped_steps(drop_reason)
+            return
+        if self._holds_whole_version:
+            self._merger.load_base(with_progress=True)
+        self._merger.limiter.restore_blocks()
+        self._submit_progress()
+        self._save_and_close()
+
+    def _save_and_close(self) -> None:
+        try:
+            # First, because a scheduler may kill the job in the wait.
+            self._merger.save_progress(self._compute_exit_timeout())
+        finally:
+            self._merger.save_snapshot()
+            self._merger.wait_for_uploads(self._compute_exit_timeout())
+        self._resources.close()
+
+    def _close_client(self, client: Client) -> None:
+        if not sys.is_finalizing():  # the client's thread no longer runs then
+            client.close(timeout=self._compute_exit_timeout())
+
+    def _compute_exit_timeout(self) -> float | None:
+        """Return what remains of `timeout` since the first call."""
+        self._exit_started_at = self._exit_started_at or time.monotonic()
+        elapsed_seconds = time.monotonic() - self._exit_started_at
+        return None if self._timeout is None else max(0, self._timeout - elapsed_seconds)
+
+    def _select_action(self, step_seconds: float, step_counts: dict[str, int]) -> _Action | None:
+        self._merger.record_training(step_seconds)
+        self._merger.count_step(self.example_counts, step_counts)
+        if termination.is_exit_due:
+            return _Action.EXIT
+        if self._merger.find_due_blocks(self._steps_per_round):
+            return _Action.LIMIT
+        return self._select_transfer(step_seconds)
+
+    def _select_transfer(self, step_seconds: float) -> _Action | None:
+        if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
+            return _Action.SNAPSHOT
+        if self._merger.is_merge_due:
+            return _Action.MERGE
+        is_extension_due = self._merger.is_extension_due(self._steps_per_round)
+        return _Action.EXTEND_LIMITS if is_extension_due else None
+
+    def _limit_blocks(self) -> tuple[set[str], frozenset[str]]:
+        paths = self._merger.limit_due_blocks(self._steps_per_round)
+        return paths, frozenset(self._merger.limiter.limited_blocks)
+
+    def _gather_counted_state(self) -> None:
+        """Update the owner's module, and undo the training beyond a limit on every rank."""
+        self._ranks.gather_state()
+        if self.limited_blocks:
+            paths = self._ranks.run_on_owner(lambda: self._merger.limiter.restore_blocks())
+            self._ranks.broadcast_state()
+            self._iterates.restore_iterates(paths)
+
+    def _start_update(self) -> None:
+        try:
+            self._merger.start_update(self.example_counts, self._metrics)
+        except (KeyboardInterrupt, SystemExit):  # a repeated SIGINT; the upload may have started
+            self._is_consistent = False
+            raise
+        self._metrics = {}
+
+    def _merge_version(self) -> None:
+        self._is_consistent, self.limited_blocks = False, frozenset()
+        number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
+        if number is not None:
+            self._load_version(number)
+        self._is_consistent = True
+
+    def _load_version(self, number: int) -> None:
+        self.base_version = number
+        self.frozen_blocks = self._ranks.run_on_owner(lambda: self._merger.frozen_blocks)
+        if self._on_version:
+            with preserve_training_state(self._model):
+                self._load_base(with_progress=False)
+                self._holds_whole_version = True
+                with termination.defer_exit(False):  # it may outlast the scheduler's wait
+                    self._on_version(self)
+            self._holds_whole_version = False
+        self._load_base(with_progress=True)
+        self._modes.record_load()
+
+    def _load_base(self, with_progress: bool) -> None:
+        self._ranks.run_on_owner(lambda: self._merger.load_base(with_progress))
+        self._ranks.broadcast_state()
+        self._boundary.record_state()

@@ -1,0 +1,249 @@
+"""The file in which a job leaves its uncounted training to the site's next job."""
+
+import contextlib
+import fcntl
+import json
+import logging
+import os
+import uuid
+from collections.abc import Callable, Collection, Iterator, Mapping
+from pathlib import Path
+from typing import BinaryIO, Literal, NamedTuple
+
+from pydantic import Field
+from safetensors import SafetensorError
+from safetensors.torch import load_file
+from torch import Tensor
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.manifest import VersionId
+from blockfed.model.record import Record
+from blockfed.model.schema import Schema, TensorHeader
+from blockfed.storage.files import sync_directory
+from blockfed.storage.model_file import ModelFile, write_safetensors
+from blockfed.storage.temporary_directory import create_temporary_directory
+from blockfed.torch.tensors.arrays import convert_to_array, get_dtype_name
+
+PROGRESS_FILE_NAME = "progress.safetensors"
+RECORD_KEY = "blockfed.progress"
+BLOCKS_KEY = "blockfed.kept_blocks"
+PREFIXES = ("module/", "snapshot/")
+
+logger = logging.getLogger(__name__)
+
+
+class KeptBlock(Record):
+    first_base: int  # the version where its progress began
+    revision: int  # that its progress applies to
+    # Release 0.3.0 refuses further fields in the record, so these are under `BLOCKS_KEY`.
+    parameter_digest: str | None = Field(default=None, exclude=True)  # replaces `revision`
+    is_omitted: bool = Field(default=False, exclude=True)  # from the record's update
+
+
+class ProgressRecord(Record):
+    format_version: Literal[1] = 1
+    base: VersionId
+    update_id: str | None = None  # of the update that offers `kept_blocks`
+    kept_blocks: dict[str, KeptBlock] = {}  # their values remain unless that update counts
+    kept_step_count: int = 0
+    trained_blocks: frozenset[str] = frozenset()  # after the snapshot; no update has that change
+    step_count: int = 0  # after the snapshot
+    # The examples before and after the snapshot, by block and key.
+    kept_examples: dict[str, dict[str, int]] = {}
+    trained_examples: dict[str, dict[str, int]] = {}
+
+
+class SavedProgress(NamedTuple):
+    record: ProgressRecord
+    values: dict[str, Tensor]  # the module's, of the kept and the trained blocks
+    snapshot: dict[str, Tensor]  # the parameters of the trained blocks
+
+    @property
+    def blocks(self) -> set[str]:
+        return {*self.record.kept_blocks, *self.record.trained_blocks}
+
+    @property
+    def has_nan_values(self) -> bool:
+        return any(value.isnan().any() for value in self.values.values())
+
+
+class ProgressStore:
+    """A job locks a file before it trains on its content, so that only one can submit that.
+
+    A job never replaces a file that it has not claimed, so concurrent jobs may leave several.
+    """
+
+    def __init__(
+        self, site_directory: Path, build_metadata: Callable[[], dict[str, str]] = dict
+    ) -> None:
+        self._build_metadata = build_metadata
+        self.path = self._default_path = site_directory / PROGRESS_FILE_NAME
+        self._file: BinaryIO | None = None
+        self._record: ProgressRecord | None = None  # of `_file`
+        self._process_id = os.getpid()
+        self.is_claim_due = False  # the file was read, but another job may still claim it
+
+    @property
+    def has_trained_blocks(self) -> bool:
+        """Unlike a kept block, such a block would be resumed even after it has counted."""
+        return bool(self._record and self._record.trained_blocks)
+
+    @contextlib.contextmanager
+    def track_job(self) -> Iterator[None]:
+        """Release the file after the block, and report an earlier job that never left its own."""
+        marker_path = self._default_path.with_suffix(".running")
+        if marker_path.exists():
+            logger.warning(
+                "an earlier job of this site was killed or still runs, so its training of shared "
+                "blocks since its last update is not resumed"
+            )
+        marker_path.touch(0o600)
+        try:
+            yield
+        finally:
+            self.release_progress()
+            marker_path.unlink(missing_ok=True)
+
+    def read_progress(self, *, is_claimed: bool) -> SavedProgress | None:
+        """Return the oldest file's content. The file remains, so a failing job loses nothing."""
+        for path in list_progress_files(self._default_path.parent):
+            try:
+                self.path, self._file, self.is_claim_due = path, path.open("r+b"), True
+                if not is_claimed or self.claim_progress():
+                    progress = _read_file(path)
+                    if self._is_current():
+                        self._record = progress.record
+                        return progress
+            except FileNotFoundError:
+                pass
+            except (ConfigurationError, SafetensorError, ValueError) as error:
+                self.release_progress()
+                raise ConfigurationError(
+                    f"cannot read {path}; move it away to start from the latest version: {error}"
+                ) from None
+            self.release_progress()
+        return None
+
+    def claim_progress(self) -> bool:
+        """Return False, once, if another job has claimed the file since `read_progress`."""
+        if not (self._file and self.is_claim_due):
+            return True
+        with contextlib.suppress(BlockingIOError):
+            fcntl.flock(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if self._is_current():
+                self.is_claim_due = False
+                return True
+        logger.warning("%s is not resumed here, because another job resumed it", self.path)
+        self.release_progress()
+        return False
+
+    def delete_progress(self, remainder: SavedProgress | None = None) -> None:
+        """Reduce the claimed file to `remainder`, which has only kept blocks."""
+        if self.is_claim_due or not (self._record and self._is_current()):
+            return
+        if remainder is None:
+            self.path.unlink()
+            sync_directory(self.path.parent)
+            self.release_progress()
+        elif self.has_trained_blocks or not self._record.kept_blocks.keys() <= remainder.blocks:
+            self.save_progress(remainder)
+
+    def unlock_progress(self) -> None:
+        """Let the next job start while this one waits for its last upload."""
+        if self._file and os.getpid() == self._process_id:
+            fcntl.flock(self._file, fcntl.LOCK_UN)  # a forked DataLoader worker shares the lock
+        self.is_claim_due = self._file is not None
+
+    def release_progress(self) -> None:
+        self.unlock_progress()
+        if self._file and os.getpid() == self._process_id:
+            self._file.close()
+        self._file, self._record, self.is_claim_due = None, None, False
+
+    def save_progress(self, progress: SavedProgress) -> None:
+        """Replace the claimed file, or else create one. The new file is claimed."""
+        directory = self._default_path.parent
+        with (
+            create_temporary_directory(directory) as staging_directory,
+            contextlib.ExitStack() as stack,
+        ):
+            self._write_file(staged_path := staging_directory / PROGRESS_FILE_NAME, progress)
+            file = stack.enter_context(staged_path.open("r+b"))
+            fcntl.flock(file, fcntl.LOCK_EX)  # before another job can open it
+            staged_path.replace(path := self._select_path())
+            stack.pop_all()
+        self.release_progress()
+        self.path, self._file, self._record = path, file, progress.record
+        sync_directory(directory)
+
+    def _write_file(self, path: Path, progress: SavedProgress) -> None:
+        record, *groups = progress
+        tensors = {
+            prefix + name: value
+            for prefix, group in zip(PREFIXES, groups, strict=True)
+            for name, value in group.items()
+        }
+        blocks = {name: dict(block) for name, block in record.kept_blocks.items()}
+        metadata = {RECORD_KEY: record.model_dump_json(), BLOCKS_KEY: json.dumps(blocks)}
+        write_tensors(path, tensors, metadata | self._build_metadata())
+
+    def _select_path(self) -> Path:
+        if not self.is_claim_due and self._is_current():
+            return self.path
+        path = self._default_path
+        return path.with_stem(f"{path.stem}-{uuid.uuid4().hex[:8]}") if path.exists() else path
+
+    def _is_current(self) -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            if self._file:
+                return os.path.samestat(os.fstat(self._file.fileno()), self.path.stat())
+        return False
+
+
+def list_progress_files(directory: Path) -> list[Path]:
+    """Return the oldest file first."""
+    path, write_times = directory / PROGRESS_FILE_NAME, {}
+    for other_path in (path, *directory.glob(f"{path.stem}-{'[0-9a-f]' * 8}{path.suffix}")):
+        with contextlib.suppress(FileNotFoundError):
+            write_times[other_path] = other_path.stat().st_mtime_ns
+    return sorted(write_times, key=write_times.__getitem__)
+
+
+def select_blocks(
+    progress: SavedProgress, blocks: Collection[str], schema: Schema
+) -> SavedProgress | None:
+    """Return the part of `progress` that belongs to `blocks`, if any."""
+    record, *groups = progress
+    if not (blocks := progress.blocks.intersection(blocks)):
+        return None
+    names = {name for name, tensor in schema.tensors.items() if tensor.block in blocks}
+    values, snapshot = ({name: group[name] for name in names & group.keys()} for group in groups)
+    record = record.replace(
+        kept_blocks={k: v for k, v in record.kept_blocks.items() if k in blocks},
+        trained_blocks=record.trained_blocks & blocks,
+        kept_examples={k: v for k, v in record.kept_examples.items() if k in blocks},
+        trained_examples={k: v for k, v in record.trained_examples.items() if k in blocks},
+    )
+    return SavedProgress(record, values, snapshot)
+
+
+def write_tensors(path: Path, tensors: Mapping[str, Tensor], metadata: Mapping[str, str]) -> None:
+    """Replace `path` durably, with one tensor at a time in host memory."""
+    headers = {
+        name: TensorHeader(dtype=get_dtype_name(tensor.dtype), shape=tuple(tensor.shape))
+        for name, tensor in tensors.items()
+    }
+    write_safetensors(path, headers, lambda name: convert_to_array(tensors[name]), metadata)
+
+
+def _read_file(path: Path) -> SavedProgress:
+    metadata = ModelFile(path).metadata
+    record = ProgressRecord.decode(metadata.get(RECORD_KEY, ""))
+    blocks = json.loads(metadata.get(BLOCKS_KEY, "{}")).items()
+    kept_blocks = {name: KeptBlock.decode_tolerantly(json.dumps(x)) for name, x in blocks}
+    record, tensors = record.replace(kept_blocks=record.kept_blocks | kept_blocks), load_file(path)
+    return SavedProgress(record, *(_select_group(tensors, key) for key in PREFIXES))
+
+
+def _select_group(tensors: Mapping[str, Tensor], prefix: str) -> dict[str, Tensor]:
+    return {name.removeprefix(prefix): tensors[name] for name in tensors if name.startswith(prefix)}

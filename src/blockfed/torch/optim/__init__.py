@@ -1,0 +1,1 @@
+"""Observes optimizers, and keeps their copies of the weights current."""

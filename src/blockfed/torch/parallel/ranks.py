@@ -1,0 +1,249 @@
+"""Keeps the ranks of a data-parallel job in step with the first one, which owns the client."""
+
+import contextlib
+import pickle
+import secrets
+import weakref
+from collections.abc import Callable, Collection, Mapping
+from concurrent.futures import wait
+from typing import Any, TypeVar
+
+import torch
+from torch import distributed, nn
+from torch.nn.parallel import DistributedDataParallel
+
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.schema import format_names
+from blockfed.torch.declarations.declaration import BlockSelector
+from blockfed.torch.declarations.inputs import InputLog
+from blockfed.torch.loops.background import run_in_background
+from blockfed.torch.optim.optimizers import discover_optimizers
+from blockfed.torch.optim.weight_copies import TensorWriter
+from blockfed.torch.parallel.exit_barrier import FULL_MATCH, BoundaryMatch
+from blockfed.torch.parallel.group_pool import (
+    GROUP_TIMEOUT,
+    acquire_group,
+    get_store,
+    record_failure,
+    release_group,
+)
+from blockfed.torch.parallel.host_copy import HostCopy
+from blockfed.torch.tensors.naming import get_state_tensors, is_sharded_module
+
+HEARTBEAT_SECONDS = 0.1
+LAST_WAIT_SECONDS = 60
+# The store's process may have exited, or the program may have destroyed the group.
+STORE_ERRORS = (KeyError, RuntimeError, ValueError)
+
+Result = TypeVar("Result")
+
+
+class RankGroup:
+    """Every rank makes the same calls. Without a process group, they involve no collective."""
+
+    def __init__(self, model: nn.Module, has_long_waits: bool = False) -> None:
+        """With `has_long_waits`, `run_on_owner` may outlast the process group's timeout."""
+        _validate_experts(model)
+        self.host_copy = HostCopy(model) if is_sharded_module(model) else None
+        self.module = self.host_copy.module if self.host_copy else model  # whole on the owner
+        self._group = self._control_group = find_process_group(model)
+        self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
+        self.has_peers = bool(self._ranks)
+        self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
+        self._model = model
+        self._selector: BlockSelector | None = None  # on the owner
+        self._input_log: InputLog | None = None  # on the other ranks; since the start of the loop
+        self._input_key_prefix = ""  # in the store; random, because `torchrun` keeps that
+        if not self.is_owner:
+            discover_optimizers()  # the owner's session does so too
+        if self.host_copy:
+            self._control_group = self.host_copy.group
+        elif self._group and (has_long_waits or "gloo" not in distributed.get_backend(self._group)):
+            # A decision that travels through the host does not synchronize the accelerator.
+            timeout = GROUP_TIMEOUT if has_long_waits else None
+            self._control_group = acquire_group(timeout, self._ranks)
+
+    def observe_inputs(
+        self, blocks_by_path: Mapping[str, str], get_selector: Callable[[], BlockSelector]
+    ) -> None:
+        """Make `gather_state` tell the owner's selector which blocks read data on other ranks."""
+        if self._group and not self._input_key_prefix:
+            self._input_key_prefix = self.run_on_owner(lambda: f"blockfed/{secrets.token_hex(8)}")
+        if self.is_owner:
+            self._selector = get_selector()
+        elif self._input_log is None:
+            parameters = self._model.named_parameters()
+            owners = {id(value): blocks_by_path.get(path, "") for path, value in parameters}
+            # A reference cycle would keep Gloo's threads alive after `destroy_process_group`.
+            reference = weakref.WeakMethod(self._publish_inputs)
+            self._input_log = InputLog(lambda: (publish := reference()) and publish())
+            self._input_log.observe_model(self._model, owners, set(blocks_by_path.values()))
+
+    def close(self) -> None:
+        if self._input_log:
+            self._input_log.close()
+        if self.host_copy:
+            self.host_copy.exit_barrier.close()
+        if self._control_group:
+            release_group(self._control_group)
+
+    def run_on_owner(self, function: Callable[[], Result]) -> Result:
+        """Return the owner's result on every rank, or raise its error on every rank."""
+        if self._group is None:
+            return function()
+        result: Result
+        if not self.is_owner:
+            result = self._broadcast_object(None)
+            if isinstance(result, Exception):
+                raise result
+            return result
+        try:
+            result = function()
+        except BaseException as error:
+            self._broadcast_object(_copy_error(error))
+            raise
+        self._broadcast_object(result)
+        return result
+
+    def wait_on_owner(self, function: Callable[[], None]) -> None:
+        """Run a `function` that waits for the cluster. No collective lasts beyond a heartbeat."""
+        if self._group is None:
+            function()
+            return
+        future = run_in_background(function) if self.is_owner else None
+
+        def poll_function() -> bool:
+            assert future is not None
+            is_done = bool(wait([future], HEARTBEAT_SECONDS).done)
+            if is_done:
+                future.result()
+            return is_done
+
+        try:
+            while not self.run_on_owner(poll_function):
+                pass
+        except RuntimeError:  # another rank has died, which must not cut off the last upload
+            wait([future] if future else [], LAST_WAIT_SECONDS)
+            raise
+
+    def gather_state(self) -> None:
+        """Update the owner's `module` from any shards, and its record of the blocks' inputs."""
+        if self.host_copy:
+            self.host_copy.gather_tensors()
+        self.gather_inputs()
+
+    def gather_inputs(self) -> None:
+        if self._group:
+            inputs = self._input_log.list_inputs() if self._input_log else {}
+            gathered = [inputs] * len(self._ranks) if self.is_owner else None
+            with record_failure(self._control_group):
+                distributed.gather_object(inputs, gathered, self._ranks[0], self._control_group)
+            for rank_inputs in gathered or ():
+                if self._selector:
+                    self._selector.merge_inputs(rank_inputs)
+
+    def gather_objects(self, value: Result) -> list[Result]:
+        """Return the `value` of each rank, on every rank."""
+        values = [value] * max(1, len(self._ranks))
+        if self._group:
+            with record_failure(self._control_group):
+                distributed.all_gather_object(values, value, self._control_group)
+        return values
+
+    def gather_after_interruption(
+        self, match: BoundaryMatch = FULL_MATCH, has_failed: bool = False, step_count: int = 0
+    ) -> BoundaryMatch:
+        """Like `gather_state`, but some ranks may never call it. `has_failed` shortens that wait.
+
+        `match` describes this rank's model. The result describes the owner's `module`, which under
+        FSDP2 needs the same boundary and `step_count` on all ranks.
+        """
+        self._read_published_inputs()
+        if self.host_copy:
+            return self.host_copy.gather_after_interruption(match, has_failed, step_count)
+        return match
+
+    def broadcast_state(self, paths: Collection[str] | None = None) -> None:
+        """Copy the owner's `module` to every rank's model, one tensor at a time.
+
+        `paths` names the tensors that the owner has written, if those are known.
+        """
+        if self.host_copy:
+            self.host_copy.scatter_changes()
+        if self.host_copy or self._group is None:
+            return
+        writer = TensorWriter(self.module)
+        tensors = list(get_state_tensors(self.module).values())
+        if paths is not None:
+            named_tensors = (*self.module.named_parameters(), *self.module.named_buffers())
+            tensors = [tensor for path, tensor in named_tensors if path in paths]
+        for tensor in tensors:
+            content = tensor.detach().clone(memory_format=torch.contiguous_format)
+            distributed.broadcast(content, self._ranks[0], self._group)
+            writer.write_tensor(tensor, content)  # on the owner too, so that all copies stay equal
+
+    def _publish_inputs(self) -> None:
+        """It runs in the forward pass, so it precedes the owner's step on those inputs."""
+        assert self._input_log is not None
+        with contextlib.suppress(*STORE_ERRORS):
+            store = get_store(self._group)
+            key = f"{self._input_key_prefix}/{distributed.get_rank()}"
+            store.set(key, pickle.dumps(self._input_log.list_inputs()))
+            store.check([key])  # `set` waits for no reply
+
+    def _read_published_inputs(self) -> None:
+        if not (self._group and self._selector):
+            return
+        with contextlib.suppress(*STORE_ERRORS):
+            store = get_store(self._group)
+            for key in (f"{self._input_key_prefix}/{rank}" for rank in self._ranks[1:]):
+                if store.check([key]):
+                    self._selector.merge_inputs(pickle.loads(store.get(key)))
+
+    def _broadcast_object(self, value: Any) -> Any:
+        """None, the result of most steps, takes a single collective."""
+        has_value, values = torch.tensor([value is not None], device="cpu"), [value]
+        with record_failure(self._control_group):
+            distributed.broadcast(has_value, self._ranks[0], self._control_group)
+            if has_value:
+                distributed.broadcast_object_list(values, self._ranks[0], self._control_group)
+        return values[0]
+
+
+def _copy_error(error: BaseException) -> Any:
+    if isinstance(error, Exception):
+        with contextlib.suppress(pickle.PickleError, TypeError, AttributeError):
+            return pickle.loads(pickle.dumps(error))
+    return BlockfedError(f"the rank that runs the site's client raised {error!r}")
+
+
+def _validate_experts(model: nn.Module) -> None:
+    """DeepSpeed gives each rank other experts under the same names."""
+    if paths := [
+        path
+        for path, module in model.named_modules()
+        if hasattr(module, "deepspeed_moe") and getattr(module, "ep_size", 1) > 1
+    ]:
+        raise ConfigurationError(
+            f"the layers {format_names(paths)} use expert parallelism, so a load would replace "
+            "every rank's experts with those of the first; set ep_size=1"
+        )
+
+
+def validate_process_group(model: nn.Module, had_group: bool) -> None:
+    """A group that appears inside a loop joins ranks that each act as the whole site."""
+    if not had_group and find_process_group(model):
+        raise ConfigurationError(
+            "a process group was created inside the loop, so each rank acts as the whole site and "
+            "nothing is sent; call torch.distributed.init_process_group before the loop, under "
+            "torchrun, or use the trainer's FederationCallback"
+        )
+
+
+def find_process_group(model: nn.Module) -> "distributed.ProcessGroup | None":
+    """A trainer may pass the module inside its wrapper, whose replicas must merge together too."""
+    if not distributed.is_available() or not distributed.is_initialized():
+        return None
+    wrappers = (module for module in model.modules() if isinstance(module, DistributedDataParallel))
+    group = next((wrapper.process_group for wrapper in wrappers), distributed.group.WORLD)
+    return group if distributed.get_world_size(group) > 1 else None

@@ -1,0 +1,1 @@
+"""The parts of DP-SGD behind `blockfed.torch.dp`."""

@@ -1,0 +1,223 @@
+"""The sum of clipped per-patient gradients. See journal/bug-dp-patient-rows.md."""
+
+import logging
+import math
+import warnings
+from collections.abc import Callable, Sequence
+
+import numpy as np
+import torch
+from opacus import GradSampleModule
+from opacus.grad_sample import GradSampleHooks
+from torch import Tensor, nn
+from torch.nn.modules.batchnorm import _BatchNorm
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.schema import format_names
+from blockfed.site.privacy.policy import PolicyError
+from blockfed.torch.optim.steps import list_parameters
+from blockfed.torch.privacy.dp_random import sample_noise
+
+HOOKS_ATTRIBUTE = "_blockfed_grad_sample_hooks"
+# Relative differences between Opacus's weighted rows and autograd's gradient.
+MAX_ROW_ERROR = 3e-5  # above it, autograd computes this batch
+MAX_ROUNDING_ERROR = 1e-3  # above it, every later batch too
+
+LossFunction = Callable[[Sequence[int]], Tensor]  # of the patients with these indexes
+
+logger = logging.getLogger(__name__)
+
+
+class ClippedGradients:
+    """Clips each patient's gradient jointly over all of the optimizer's parameters.
+
+    Opacus computes one row for each patient of a batch. It assumes that row i of every layer call
+    is patient i, and that it sees every use of a parameter, so its rows are verified by value.
+    """
+
+    def __init__(
+        self,
+        model: nn.Module,
+        optimizer: torch.optim.Optimizer,
+        noise_multiplier: float,
+        max_grad_norm: float,
+    ) -> None:
+        self._model, self._optimizer, self._max_grad_norm = model, optimizer, max_grad_norm
+        self._noise_deviation = noise_multiplier * max_grad_norm
+        self.validate_model()
+        self._hooks = _attach_hooks(model)
+        self._hooks.disable_hooks()
+        self._modules, self._parameters = list(model.modules()), list(model.parameters())
+        self._sums: dict[Tensor, Tensor] = {}  # by trained parameter
+        self._uses_opacus = True
+        self._clear_samples()
+
+    def validate_model(self) -> None:
+        if paths := [
+            path
+            for path, layer in self._model.named_modules()
+            if isinstance(layer, _BatchNorm) and (layer.training or layer.running_var is None)
+        ]:
+            raise PolicyError(
+                f"the batch-norm layers {format_names(paths)} use batch statistics, which mix "
+                "patients and bypass the noise; use GroupNorm, or freeze their statistics"
+            )
+        if dtypes := {p.dtype for p in self._list_trained_parameters()} - {
+            torch.float32,
+            torch.float64,
+        }:
+            raise ConfigurationError(
+                f"rounding to {format_names(set(map(str, dtypes)))} can exceed max_grad_norm; "
+                "keep the trained parameters in float32"
+            )
+
+    def reset_sums(self) -> None:
+        self._sums = {x: torch.zeros_like(x) for x in self._list_trained_parameters()}
+
+    def add_batch(self, compute_losses: LossFunction, indexes: Sequence[int]) -> None:
+        """Wrong rows raise no error, because that error would depend on the sample."""
+        try:
+            if self._uses_opacus and len(indexes) > 1 and self._add_rows(compute_losses, indexes):
+                return
+            for index in indexes:
+                gradients = self._compute_gradients(_run_forward(compute_losses, [index]), None)
+                # A NaN would survive the noise and reveal its patient.
+                rows = [gradient.nan_to_num(0, 0, 0)[None] for gradient in gradients]
+                self._accumulate_rows(rows, self._compute_factors(_compute_row_norms(rows)))
+        finally:
+            self._hooks.disable_hooks()
+            self._clear_samples()
+
+    def set_noisy_gradients(self, expected_batch_size: float) -> None:
+        """Every parameter gets noise, also if no sampled patient reached it."""
+        sums, self._sums = self._sums, {}
+        sizes = [parameter.numel() for parameter in sums]
+        noise = sample_noise(sum(sizes)).mul_(self._noise_deviation)
+        self._optimizer.zero_grad(set_to_none=True)
+        for (parameter, total), values in zip(sums.items(), torch.split(noise, sizes), strict=True):
+            parameter.grad = total.add_(values.view_as(total).to(total)).div_(expected_batch_size)
+
+    def _list_trained_parameters(self) -> list[Tensor]:
+        return [x for x in list_parameters(self._optimizer) if x.requires_grad]
+
+    def _add_rows(self, compute_losses: LossFunction, indexes: Sequence[int]) -> bool:
+        """Add Opacus's rows, or return False if they are not the patients' gradients."""
+        self._hooks.enable_hooks()
+        losses = _run_forward(compute_losses, indexes)
+        if not losses.requires_grad:  # these patients reach no trained parameter
+            return True
+        try:
+            scale = 1 if self._hooks.loss_reduction == "sum" else 1 / len(indexes)
+            torch.autograd.backward(losses, torch.full_like(losses, scale), retain_graph=True)
+            self._hooks.disable_hooks()
+            rows = [_get_patient_rows(parameter, len(indexes)) for parameter in self._sums]
+            norms = _compute_row_norms(rows)
+            factors = self._compute_factors(norms)
+            # After clipping, so that one large gradient cannot hide an error in another row.
+            weights = factors * _sample_check_weights(len(indexes)).to(factors)
+            difference = self._measure_difference(rows, losses, weights)
+            norm = float((weights * norms).norm())
+        except (RuntimeError, ValueError, IndexError):  # a real fault is raised by the fallback
+            difference, norm = math.inf, 0
+        finally:
+            self._hooks.disable_hooks()
+        if difference <= MAX_ROW_ERROR * norm < math.inf:
+            self._accumulate_rows(rows, factors)
+            return True
+        if difference > MAX_ROUNDING_ERROR * norm:  # False for NaN
+            self._uses_opacus = False
+            logger.warning(
+                "Opacus's per-patient gradients differ from autograd's, as if a layer's rows are "
+                "not the patients, a parameter is used outside its layer, or autocast rounds "
+                "them; compute_losses now gets one patient at a time, which is slower"
+            )
+        self._clear_samples()
+        return False
+
+    def _measure_difference(self, rows: list[Tensor], losses: Tensor, weights: Tensor) -> float:
+        """Return the distance of the weighted rows from the gradient of the weighted losses."""
+        gradients = self._compute_gradients(losses, weights.to(losses))
+        pairs = zip(rows, gradients, strict=True)
+        return math.hypot(*(float(torch.dist(_sum_rows(x, weights), y)) for x, y in pairs))
+
+    def _compute_gradients(self, losses: Tensor, weights: Tensor | None) -> list[Tensor]:
+        """Reentrant checkpointing supports `backward`, but not `autograd.grad`."""
+        for parameter in self._parameters:
+            parameter.grad = None
+        if losses.requires_grad:
+            torch.autograd.backward(losses, weights)
+        return [torch.zeros_like(x) if x.grad is None else x.grad.to_dense() for x in self._sums]
+
+    def _compute_factors(self, norms: Tensor) -> Tensor:
+        return (self._max_grad_norm / (norms + 1e-6)).clamp(max=1)
+
+    def _accumulate_rows(self, rows: list[Tensor], factors: Tensor) -> None:
+        for total, values in zip(self._sums.values(), rows, strict=True):
+            total += _sum_rows(values, factors)
+
+    def _clear_samples(self) -> None:
+        """Opacus keeps the state of a layer call that the loss omits, and adds it to later rows."""
+        for parameter in self._parameters:
+            parameter.grad = None
+            vars(parameter).update(grad_sample=None, _forward_counter=0)
+            vars(parameter).pop("_current_grad_sample", None)
+        for module in self._modules:
+            if module._backward_hooks:
+                vars(module).pop("activations", None)
+                vars(module).pop("max_batch_len", None)
+
+
+def _attach_hooks(model: nn.Module) -> GradSampleHooks:
+    """Opacus hooks only the layers that are trainable now, so each trainer replaces the hooks."""
+    # Opacus needs only the gradients of outputs, which is the case that PyTorch warns about.
+    warnings.filterwarnings("ignore", "Full backward hook is firing", module=r"blockfed\.")
+    if isinstance(model, GradSampleModule):
+        return model
+    if previous_hooks := vars(model).pop(HOOKS_ATTRIBUTE, None):
+        previous_hooks.remove_hooks()
+    try:
+        vars(model)[HOOKS_ATTRIBUTE] = GradSampleHooks(model, loss_reduction="sum")
+    except (NotImplementedError, ValueError) as error:
+        raise ConfigurationError(
+            "Opacus cannot hook the model; freeze each layer that has buffers, or pass the "
+            f"GradSampleModule that wraps the model: {error}"
+        ) from error
+    return vars(model)[HOOKS_ATTRIBUTE]
+
+
+def _run_forward(compute_losses: LossFunction, indexes: Sequence[int]) -> Tensor:
+    with torch.enable_grad():
+        losses = compute_losses(indexes)
+        losses = losses[None] if losses.dim() == 0 and len(indexes) == 1 else losses  # `squeeze`
+    if losses.shape != (len(indexes),):
+        raise ConfigurationError(
+            f"compute_losses returned shape {tuple(losses.shape)}; expected "
+            f"({len(indexes)},), one loss for each patient, without a reduction"
+        )
+    return losses
+
+
+def _get_patient_rows(parameter: Tensor, patient_count: int) -> Tensor:
+    attributes = vars(parameter)
+    rows = attributes.get("_current_grad_sample", attributes.get("grad_sample"))
+    if rows is None:
+        return parameter.new_zeros(()).expand(patient_count, *parameter.shape)
+    if not isinstance(rows, Tensor) or len(rows) != patient_count:
+        raise ValueError(f"Opacus has no tensor with {patient_count} rows")
+    return rows.to(parameter.dtype)  # autocast leaves 16 bits, in which a norm is too coarse
+
+
+def _compute_row_norms(rows: list[Tensor]) -> Tensor:
+    norms = [values.reshape(len(values), -1).norm(dim=1).to(rows[0].device) for values in rows]
+    return torch.stack(norms).pow(2).sum(0).sqrt()
+
+
+def _sum_rows(rows: Tensor, weights: Tensor) -> Tensor:
+    return torch.einsum("i,i...", weights.to(rows), rows)
+
+
+def _sample_check_weights(count: int) -> Tensor:
+    """Return random weights in [1, 2] with random signs, of which no two are close."""
+    generator = np.random.default_rng()
+    magnitudes = 1 + (generator.permutation(count) + generator.random(count) / 2) / count
+    return torch.from_numpy(magnitudes * generator.choice([-1, 1], count))

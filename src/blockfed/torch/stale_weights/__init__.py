@@ -1,0 +1,1 @@
+"""Detects values from before a load."""

@@ -1,0 +1,1 @@
+"""A module's tensors: their names, kinds, copies and files."""

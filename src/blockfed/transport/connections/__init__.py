@@ -1,0 +1,1 @@
+"""TLS connections on non-blocking sockets."""

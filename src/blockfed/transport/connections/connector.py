@@ -1,0 +1,159 @@
+"""Opens verified connections: directly, through a gateway, or through an HTTP proxy."""
+
+import asyncio
+import base64
+import errno
+import socket
+import urllib.request
+from urllib.parse import SplitResult, unquote, urlsplit
+
+import aiohappyeyeballs
+import h11
+
+from blockfed.errors import ConfigurationError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
+from blockfed.protocol.rpc import Address, Role
+from blockfed.transport.connections.no_proxy import is_excluded_from_proxy
+from blockfed.transport.connections.session_factory import create_session
+from blockfed.transport.connections.stream import TlsStream
+from blockfed.transport.sockets import (
+    SEND_FLAGS,
+    close_in_forked_children,
+    select_congestion_control,
+)
+from blockfed.transport.tls import (
+    Credentials,
+    check_server_certificate,
+    get_server_name,
+    parse_subject,
+)
+
+MAX_PROXY_REPLY_BYTES = 16 << 10
+
+
+class ProxyError(OSError):
+    """The proxy did not open a tunnel."""
+
+    def __init__(self, target: str, response: h11.Response) -> None:
+        self.status = str(response.status_code)
+        reason = response.reason.decode("latin-1")
+        super().__init__(f"the proxy answered CONNECT {target} with {self.status} {reason!r:.200}")
+
+
+def read_environment_proxy() -> SplitResult | None:
+    if not (url := urllib.request.getproxies().get("https")):
+        return None
+    try:
+        proxy = urlsplit(url if "://" in url else f"http://{url}")
+        if proxy.scheme == "http" and proxy.hostname and proxy.port != 0:
+            return proxy
+    except ValueError:
+        pass
+    # The value is left out because it may contain a password.
+    raise ConfigurationError("HTTPS_PROXY must have the form http://[user:password@]host[:port]")
+
+
+def select_proxy(proxy: SplitResult | None, host: str, port: int) -> SplitResult | None:
+    """Return `proxy`, unless NO_PROXY excludes the target."""
+    return proxy if proxy and not is_excluded_from_proxy(host, port) else None
+
+
+async def open_connection(host: str, port: int, proxy: SplitResult | None) -> socket.socket:
+    return await (_open_tunnel(proxy, host, port) if proxy else _open_socket(host, port))
+
+
+async def open_stream(
+    credentials: Credentials,
+    address: Address,
+    gateway: tuple[str, int] | None,
+    proxy: SplitResult | None,
+    timeout: float,
+) -> TlsStream:
+    """Return a connection whose peer has proved to be `address.node`."""
+    host, port = gateway or (address.host, address.port)
+    label = f"{address} via gateway {host}:{port}" if gateway else str(address)
+    if proxy := select_proxy(proxy, host, port):
+        label += f" via proxy {proxy.hostname}"
+    try:
+        async with asyncio.timeout(timeout):
+            connection = await open_connection(host, port, proxy)
+    except TimeoutError:
+        detail = f"{label}: cannot connect: no progress for {timeout:g} s"
+        raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail) from None
+    except (OSError, UnicodeError) as error:
+        if getattr(error, "errno", None) == errno.ECONNREFUSED:
+            detail = f"{label}: connection refused"
+            raise RequestError(ErrorCode.CONNECTION_REFUSED, detail) from None
+        raise RequestError(ErrorCode.UNREACHABLE, f"{label}: cannot connect: {error}") from None
+    session = create_session(credentials.context, get_server_name(address))
+    if credentials.peer.role is not Role.SITE:
+        session.request_priority()
+    stream = TlsStream(connection, session, label, timeout)
+    try:
+        await stream.perform_handshake()
+        check_server_certificate(certificate := session.get_peer_certificate(), address.node)
+        stream.server = parse_subject(certificate.subject)
+    except BaseException as error:
+        stream.close()
+        if isinstance(error, ValueError):
+            raise RequestError(ErrorCode.UNREACHABLE, f"{label}: {error}") from None
+        raise
+    return stream
+
+
+async def _open_socket(host: str, port: int) -> socket.socket:
+    try:  # a numeric address needs no resolver thread
+        candidates = socket.getaddrinfo(
+            host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST
+        )
+    except socket.gaierror:
+        loop = asyncio.get_running_loop()
+        candidates = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    return await aiohappyeyeballs.start_connection(
+        candidates, happy_eyeballs_delay=0.25, socket_factory=_create_socket
+    )
+
+
+def _create_socket(candidate: aiohappyeyeballs.AddrInfoType) -> socket.socket:
+    connection = socket.socket(*candidate[:3])
+    close_in_forked_children(connection)
+    select_congestion_control(connection)
+    return connection
+
+
+async def _open_tunnel(proxy: SplitResult, host: str, port: int) -> socket.socket:
+    target = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
+    headers = [("Host", target)]
+    if proxy.username:
+        secret = f"{unquote(proxy.username)}:{unquote(proxy.password or '')}".encode()
+        headers.append(("Proxy-Authorization", f"Basic {base64.b64encode(secret).decode()}"))
+    parser = h11.Connection(h11.CLIENT, max_incomplete_event_size=MAX_PROXY_REPLY_BYTES)
+    try:
+        head = parser.send(h11.Request(method="CONNECT", target=target, headers=headers))
+    except h11.LocalProtocolError:
+        raise OSError(f"invalid host {host!r}") from None
+    connection = await _open_socket(str(proxy.hostname), proxy.port or 80)
+    try:
+        connection.sendall(head, SEND_FLAGS)  # it fits in the empty buffer
+        response = await _read_proxy_response(connection, parser)
+        if response.status_code >= 300:
+            raise ProxyError(target, response)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+async def _read_proxy_response(connection: socket.socket, parser: h11.Connection) -> h11.Response:
+    loop = asyncio.get_running_loop()
+    try:
+        while not isinstance(event := parser.next_event(), h11.Response):
+            if event is h11.NEED_DATA:
+                if not (content := await loop.sock_recv(connection, MAX_PROXY_REPLY_BYTES)):
+                    raise OSError("the proxy closed the connection without a reply to CONNECT")
+                parser.receive_data(content)
+            else:  # endless interim replies must not prevent the timeout
+                await asyncio.sleep(0)
+    except h11.RemoteProtocolError as error:
+        raise OSError(f"the proxy's reply to CONNECT is invalid: {error!s:.200}") from None
+    return event

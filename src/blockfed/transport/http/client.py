@@ -1,0 +1,271 @@
+"""The `Network` that speaks HTTPS with mutual TLS."""
+
+import asyncio
+from collections.abc import AsyncIterable, AsyncIterator
+from contextlib import asynccontextmanager, nullcontext, suppress
+from typing import NamedTuple, Self
+
+import h11
+from cryptography import x509
+from pydantic import Field
+
+from blockfed.model.record import Record
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import RENEW_CERTIFICATE
+from blockfed.protocol.relay import LeaderName, RelayRequest
+from blockfed.protocol.rounds import RoundRequest
+from blockfed.protocol.rpc import (
+    Address,
+    Call,
+    Download,
+    Endpoint,
+    Frame,
+    FrameReader,
+    Reply,
+    Request,
+    Role,
+    Upload,
+)
+from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, VersionRequest
+from blockfed.transport.connections.connector import (
+    open_stream,
+    read_environment_proxy,
+    select_proxy,
+)
+from blockfed.transport.connections.stream import ConnectionLostError, TlsStream
+from blockfed.transport.http import framing
+from blockfed.transport.http.body import BodyReader, Head, read_head
+from blockfed.transport.http.pool import ConnectionPool, PollEvictedError
+from blockfed.transport.http.upload_body import UploadBody
+from blockfed.transport.http.upload_progress import PROGRESS_HEADER
+from blockfed.transport.http.versioning import VERSION_QUERY, check_server_version
+from blockfed.transport.links.connection_limit import Priority
+from blockfed.transport.revoked_servers import RevokedServers
+from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
+from blockfed.transport.tls import Credentials, get_server_name
+
+MAX_REPLY_BYTES = 1 << 30
+MIN_POLL_DELAY_SECONDS = 0.25  # after an eviction; it doubles with each further one
+MAX_POLL_DELAY_SECONDS = 4
+# The interim reply exposes a dead pooled connection while the body can still be repeated.
+UPLOAD_HEADERS = [("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]
+
+
+class OutgoingRelayRequest(RelayRequest):
+    """Competes for a connection like `original`, so that a relayed poll can be evicted."""
+
+    original: Record = Field(exclude=True)
+
+
+class _SlotPolicy(NamedTuple):
+    """How a request competes for a connection under a limit."""
+
+    priority: Priority
+    is_evictable: bool = False
+    reserved_seconds: float = 0
+
+
+class HttpNetwork:
+    """Calls servers as `credentials.peer`, over a pool of keep-alive connections.
+
+    With `gateway`, every connection goes to that host and port, which routes on the SNI. With
+    `use_environment_proxy`, connections are tunnelled as HTTPS_PROXY and NO_PROXY specify.
+    """
+
+    def __init__(
+        self,
+        credentials: Credentials,
+        *,
+        gateway: tuple[str, int] | None = None,
+        use_environment_proxy: bool = False,
+    ) -> None:
+        self.credentials = credentials
+        self.revoked_servers = RevokedServers()
+        self._gateway = gateway
+        self._proxy = read_environment_proxy() if use_environment_proxy else None
+        is_node = credentials.peer.role in (Role.REPLICA, Role.WORKER)
+        self.pool = ConnectionPool(self._open_stream, discovers_limit=not is_node)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def fetch_server_certificate(self, address: Address, timeout: float) -> x509.Certificate:
+        """Return the verified certificate that `address` presents to a new connection."""
+        stream = await self._open_stream(address, timeout)
+        try:
+            return stream.get_peer_certificate()
+        finally:
+            stream.close()
+
+    async def close(self) -> None:
+        """Close every connection. Requests in progress fail."""
+        self.pool.close()
+
+    def has_long_path(self) -> bool:
+        """Return whether the servers may be outside this machine's datacenter."""
+        seconds = self.pool.path.round_trip_seconds
+        return self._proxy is not None or (
+            seconds is not None and seconds > LONG_ROUND_TRIP_SECONDS
+        )
+
+    def is_sent_by_relay(self, address: Address, is_upload: bool) -> bool:
+        """Return whether a proxy or a gateway is the sender on the site's link."""
+        host, port = self._gateway or (address.host, address.port)
+        return (select_proxy(self._proxy, host, port) if is_upload else self._gateway) is not None
+
+    async def call(
+        self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
+    ) -> Reply:
+        """An evicted poll pauses, and then reserves its connection for as long, so it advances."""
+        if isinstance(request, SubmitRequest | VersionRequest):
+            self.pool.path.idle_timeout_factor = request.poll_seconds / POLL_SECONDS
+        delay_seconds = 0.0
+        while True:
+            with suppress(PollEvictedError):
+                post = self._post_request(address, endpoint, request, None, timeout, delay_seconds)
+                async with post as body:
+                    return await _read_reply(body, endpoint.reply_type)
+            delay_seconds = min(2 * delay_seconds or MIN_POLL_DELAY_SECONDS, MAX_POLL_DELAY_SECONDS)
+            await asyncio.sleep(delay_seconds)
+
+    async def upload(
+        self,
+        address: Address,
+        endpoint: Upload[Request, Reply],
+        request: Request,
+        frames: AsyncIterable[Frame],
+        timeout: float,
+    ) -> Reply:
+        async with self._post_request(address, endpoint, request, frames, timeout) as body:
+            return await _read_reply(body, endpoint.reply_type)
+
+    @asynccontextmanager
+    async def download(
+        self, address: Address, endpoint: Download[Request], request: Request, timeout: float
+    ) -> AsyncIterator[FrameReader]:
+        async with self._post_request(address, endpoint, request, None, timeout) as body:
+            yield framing.BodyFrameReader(body, is_download=True)
+
+    @asynccontextmanager
+    async def _post_request(
+        self,
+        address: Address,
+        endpoint: Endpoint[Request],
+        request: Request,
+        frames: AsyncIterable[Frame] | None,
+        timeout: float,
+        reserved_seconds: float = 0,
+    ) -> AsyncIterator[BodyReader]:
+        """Yield the body of a successful reply. If it is read to its end, the stream is pooled."""
+        message = request.encode()
+        description = f"the message for {endpoint.path}"
+        framing.check_size(description, len(message), endpoint.max_request_bytes)
+        policy = _select_slot_policy(endpoint, request, reserved_seconds)
+        upload = None if frames is None else UploadBody(message, frames)
+        stream, parser, head = await self._start_request(
+            address, endpoint, upload or message, timeout, policy
+        )
+        body = None
+        try:
+            if not isinstance(endpoint, Call):
+                self._configure_transfer(stream)
+            is_sent = upload is None
+            if upload and isinstance(head, h11.InformationalResponse):
+                is_sent = await upload.send_remainder(stream)
+                while isinstance(head, h11.InformationalResponse):
+                    head = await read_head(stream, parser)
+            check_server_version(address, head)
+            body = BodyReader(stream, head, on_end=lambda: None)
+            if not (isinstance(head, h11.Response) and head.status_code == 200):
+                content = await framing.read_whole_body(body, "an error", framing.MAX_ERROR_BYTES)
+                error = framing.decode_error(content)
+                is_forbidden = error.code is ErrorCode.FORBIDDEN and endpoint != RENEW_CERTIFICATE
+                if is_forbidden and self.credentials.is_being_replaced(stream.context):
+                    raise RequestError(ErrorCode.UNAVAILABLE, f"during a renewal: {error.detail}")
+                raise error
+            yield body
+        finally:
+            is_finished = body is not None and body.is_finished and is_sent
+            is_closing = (b"connection", b"close") in head.headers
+            self.pool.release_stream(address, stream, is_finished and not is_closing)
+
+    async def _start_request(
+        self,
+        address: Address,
+        endpoint: Endpoint[Request],
+        content: bytes | UploadBody,
+        timeout: float,
+        policy: _SlotPolicy,
+    ) -> tuple[TlsStream, h11.Connection, Head]:
+        """Send all but the remainder of an upload, and read the first head of the reply.
+
+        A pooled connection may have died while idle. Then the request goes to a new one.
+        """
+        close_count = self.pool.close_count
+        if stream := self.pool.take_idle_stream(address, self.credentials.context):
+            stream.timeout, stream.is_low_priority = timeout, False
+            try:
+                return await self._send_head(stream, address, endpoint, content, policy)
+            except ConnectionLostError:
+                if self.pool.close_count != close_count:  # `close` ended it
+                    raise
+        stream = await self.pool.open_stream(address, timeout, policy.priority)
+        return await self._send_head(stream, address, endpoint, content, policy)
+
+    def _configure_transfer(self, stream: TlsStream) -> None:
+        stream.is_low_priority = self.credentials.peer.role is Role.SITE
+
+    async def _open_stream(self, address: Address, timeout: float) -> TlsStream:
+        return await open_stream(self.credentials, address, self._gateway, self._proxy, timeout)
+
+    async def _send_head(
+        self,
+        stream: TlsStream,
+        address: Address,
+        endpoint: Endpoint[Request],
+        content: bytes | UploadBody,
+        policy: _SlotPolicy,
+    ) -> tuple[TlsStream, h11.Connection, Head]:
+        headers = [("Host", get_server_name(address))]
+        is_site = self.credentials.peer.role is Role.SITE
+        if isinstance(content, UploadBody):
+            headers, message = headers + UPLOAD_HEADERS + [PROGRESS_HEADER] * is_site, b""
+        else:
+            headers, message = [*headers, ("Content-Length", str(len(content)))], content
+        parser, target = h11.Connection(h11.CLIENT), f"{endpoint.path}?{VERSION_QUERY}"
+        try:
+            if stream.server:  # for each request, because the connection may precede a revocation
+                self.revoked_servers.check_server(stream.server, stream.label)
+            head = parser.send(h11.Request(method="POST", target=target, headers=headers))
+            with suppress(ConnectionLostError):  # the read finds the reply or the cause
+                await stream.write(head, message)
+            # A node's frames may come from another connection, whose loss must not cause a retry.
+            if isinstance(content, UploadBody) and is_site and self.has_long_path():
+                await content.send_start(stream)
+            eviction = self.pool.allow_poll_eviction(stream, policy.reserved_seconds)
+            with eviction if policy.is_evictable else nullcontext():
+                return stream, parser, await read_head(stream, parser)
+        except BaseException:
+            self.pool.release_stream(address, stream, is_reusable=False)
+            raise
+
+
+def _select_slot_policy(
+    endpoint: Endpoint[Request], request: Record, reserved_seconds: float
+) -> _SlotPolicy:
+    if not isinstance(endpoint, Call):
+        return _SlotPolicy(Priority.TRANSFER)
+    if isinstance(request, OutgoingRelayRequest):
+        request = request.original
+    is_round_poll = isinstance(request, RoundRequest) and request.after is not None
+    if is_round_poll or isinstance(request, LeaderName):  # these run all the time
+        return _SlotPolicy(Priority.BACKGROUND, is_evictable=True)
+    return _SlotPolicy(Priority.CALL, hasattr(request, "poll_seconds"), reserved_seconds)
+
+
+async def _read_reply(body: BodyReader, reply_type: type[Reply]) -> Reply:
+    content = await framing.read_whole_body(body, "the reply", MAX_REPLY_BYTES)
+    return framing.decode_message(reply_type, content, is_reply=True)

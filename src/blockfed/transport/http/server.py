@@ -1,0 +1,175 @@
+"""Serves a `Router` over HTTPS with mutual TLS."""
+
+import asyncio
+import logging
+import socket
+import time
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+
+from blockfed.concurrency import cancel_tasks
+from blockfed.errors import ConfigurationError
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Peer, Router
+from blockfed.transport.connections.cpu_budget import measure_steps
+from blockfed.transport.connections.handshakes import PendingHandshakes
+from blockfed.transport.connections.session import TlsSession
+from blockfed.transport.connections.session_factory import create_session
+from blockfed.transport.connections.stream import TlsStream
+from blockfed.transport.file_limit import FileLimit
+from blockfed.transport.http.request_handler import RequestHandler, refuse_connection
+from blockfed.transport.http.site_connections import SiteConnections
+from blockfed.transport.sockets import close_in_forked_children, select_congestion_control
+from blockfed.transport.tls import Credentials, identify_caller
+
+logger = logging.getLogger(__name__)
+
+HANDSHAKE_TIMEOUT_SECONDS = 60.0
+STALL_TIMEOUT_SECONDS = 120.0
+KEEPALIVE_TIMEOUT_SECONDS = 3600.0
+LINGER_TIMEOUT_SECONDS = 10.0
+ACCEPT_RETRY_SECONDS = 1.0
+# While the limit on open files keeps new connections in the listen backlog:
+FILE_LIMIT_RETRY_SECONDS = 0.02
+FILE_LIMIT_HANDSHAKE_TIMEOUT_SECONDS = 3.0
+LISTEN_BACKLOG = 4096
+ACCEPTS_PER_ITERATION = 32
+# RFC 8446, section 5.5 allows 389 GB under one AES-GCM key, and OpenSSL never updates it.
+MAX_CONNECTION_BYTES = 128 << 30
+
+
+@asynccontextmanager
+async def serve_router(
+    router: Router, credentials: Credentials, host: str, port: int
+) -> AsyncIterator[int]:
+    """Serve `router` and yield the bound port. Leaving the context cancels running handlers."""
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    try:
+        listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+    except OSError as error:
+        raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
+    with listener:
+        close_in_forked_children(listener)
+        select_congestion_control(listener)
+        server = _Server(router, credentials, listener)
+        try:
+            yield listener.getsockname()[1]
+        finally:
+            await server.stop()
+
+
+class _Server:
+    """Runs one task for each connection of `listener`."""
+
+    def __init__(self, router: Router, credentials: Credentials, listener: socket.socket) -> None:
+        self._router = router
+        self._credentials = credentials
+        self._listener = listener
+        self._loop = asyncio.get_running_loop()
+        self._streams: dict[asyncio.Task[None], TlsStream] = {}
+        self._file_limit = FileLimit()
+        self._handshakes = PendingHandshakes(self._file_limit.descriptor_count)
+        self._site_connections = SiteConnections(router, self._file_limit)
+        self._sweep_task = asyncio.create_task(self._site_connections.run())
+        listener.setblocking(False)
+        self._accept_handle = self._loop.call_soon(self._start_accepting)
+
+    async def stop(self) -> None:
+        self._accept_handle.cancel()
+        self._loop.remove_reader(self._listener)
+        await cancel_tasks([self._sweep_task, *self._streams])
+
+    def _start_accepting(self) -> None:
+        self._loop.add_reader(self._listener, self._accept_connections)
+
+    def _pause_accepting(self, delay_seconds: float) -> None:
+        self._loop.remove_reader(self._listener)
+        self._accept_handle = self._loop.call_later(delay_seconds, self._start_accepting)
+
+    def _accept_connections(self) -> None:
+        for _ in range(ACCEPTS_PER_ITERATION):
+            try:
+                if not self._file_limit.can_accept_connection(self._listener):
+                    self._site_connections.request_descriptors()
+                    self._handshakes.evict_expired_tasks(FILE_LIMIT_HANDSHAKE_TIMEOUT_SECONDS)
+                    self._pause_accepting(FILE_LIMIT_RETRY_SECONDS)
+                    return
+                connection, (host, port, *_) = self._listener.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError as error:  # such as the limit on open files
+                logger.error("cannot accept a connection: %s", error)
+                self._pause_accepting(ACCEPT_RETRY_SECONDS)
+                return
+            close_in_forked_children(connection)
+            session = create_session(self._credentials.context, server_name=None)
+            stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
+            task = asyncio.create_task(
+                self._serve_connection(stream, session, host, connection.fileno())
+            )
+            self._streams[task] = stream
+            task.add_done_callback(self._close_connection)
+            self._handshakes.add_task(task, host)
+
+    def _close_connection(self, task: asyncio.Task[None]) -> None:
+        self._streams.pop(task).close()
+        # Until it is retrieved, a task holds its `CancelledError`, whose frames hold the task.
+        with suppress(asyncio.CancelledError):
+            task.result()
+
+    async def _serve_connection(
+        self, stream: TlsStream, session: TlsSession, host: str, descriptor: int
+    ) -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        try:
+            await self._serve_peer(stream, session, task, descriptor)
+        except (RequestError, TimeoutError, ValueError) as error:
+            logger.debug("closing the connection from %s: %r", stream.label, error)
+        stream.stop_watching()
+        self._handshakes.add_task(task, host)  # no site's limit covers the connection any more
+        with suppress(TimeoutError):
+            async with asyncio.timeout(LINGER_TIMEOUT_SECONDS):
+                await stream.discard_input()
+
+    async def _serve_peer(
+        self, stream: TlsStream, session: TlsSession, task: asyncio.Task[None], descriptor: int
+    ) -> None:
+        step_seconds: list[float] = []
+        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+            await measure_steps(stream.accept_handshake(), step_seconds.append)
+        peer = identify_caller(session.get_peer_certificate())
+        if peer.is_external:  # this also delays a site that reconnects after each refusal
+            stream.cpu_budget = self._site_connections.cpu_budgets[peer]
+            stream.cpu_budget.charge_seconds(sum(step_seconds))
+            await stream.cpu_budget.wait_until_available()
+        self._handshakes.remove_task(task)
+        if error := self._site_connections.admit_connection(peer, descriptor):
+            await refuse_connection(stream, error)
+            return
+        with self._site_connections.register_connection(peer, task, stream):
+            serving, budget = (
+                self._answer_requests(stream, peer, task),
+                stream.cpu_budget,
+            )
+            await (measure_steps(serving, budget.charge_seconds) if budget else serving)
+
+    async def _answer_requests(
+        self, stream: TlsStream, peer: Peer, task: asyncio.Task[None]
+    ) -> None:
+        while True:
+            async with asyncio.timeout(KEEPALIVE_TIMEOUT_SECONDS):
+                await stream.wait_for_data()
+            stream.idle_since, started_at = None, time.monotonic()
+            if time.time() > peer.expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
+                return  # the caller reconnects, with its renewed certificate and a new key
+            exchange = RequestHandler(self._router, peer, stream, task.cancel)
+            is_reusable = await exchange.answer_request()
+            if exchange.error_code is ErrorCode.RATE_LIMITED:
+                self._site_connections.close_stalled_connections(peer)
+            if not is_reusable or task.cancelling():  # a handler may have absorbed a cancellation
+                return
+            stream.idle_since = time.monotonic()
+            if self._site_connections.reclaim_descriptor(peer, stream.idle_since - started_at):
+                return
+            await asyncio.sleep(0)
