@@ -210,7 +210,7 @@ def test_step_reports_a_non_finite_result(backend, encoding, value, index):
 
 
 @pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS[1:])
-def test_sparse_lossy_payload_is_compressed_except_for_protocol_1(native, encoding):
+def test_sparse_lossy_payload_is_compressed(native, encoding):
     values = np.pad(np.random.default_rng(0).normal(size=300).astype("f4"), 5000)
     payload, zeros = encode_values(values, encoding), encode_values(np.zeros(9, "f4"), encoding)
 
@@ -218,8 +218,7 @@ def test_sparse_lossy_payload_is_compressed_except_for_protocol_1(native, encodi
 
     assert len(compressed.content) < 1500
     assert decode_values(compressed).tobytes() == decode_values(payload).tobytes()
-    assert kernels.compress_payload(payload, is_legacy=True) is payload
-    assert kernels.compress_payload(zeros, is_legacy=True).content == b""
+    assert kernels.compress_payload(zeros).content == b""
 
 
 def test_fuzzing_under_sanitizers_finds_no_error(tmp_path):

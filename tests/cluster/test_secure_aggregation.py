@@ -1,7 +1,6 @@
 """Masked rounds on real processes, with real clients."""
 
 import asyncio
-import dataclasses
 import secrets
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,6 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.client.fetch import fetch_profile
 from blockfed.codec.masked import FRACTIONS_PER_UNIT, compute_scale, mask_values
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
@@ -20,14 +18,13 @@ from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.errors import ErrorCode, RequestError, UpdateRefusedError
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import GET_MASKING_PARAMETERS, SUBMIT_UPDATE
+from blockfed.protocol.sites import GET_MASKING_PARAMETERS
 from blockfed.security.envelopes import build_envelope, read_signing_key
 from blockfed.site.diagnostics import diagnosis
 from blockfed.site.privacy import masking
 from blockfed.site.submission.delivery import UpdateDelivery
 from blockfed.site.submission.upload import UpdateSender
 from blockfed.testing import LocalCluster
-from blockfed.transport.leader import LeaderClient
 from tests.cluster.federation import TIMEOUT, RawSite, add_noise, assert_is_mean, write_inputs
 from tests.support import wait_until
 
@@ -297,32 +294,6 @@ def store_unsent_update(directory, *arguments):
         submission = client.start_update(*arguments, timeout=TIMEOUT)
         client.close(persist=False)
     return submission
-
-
-def test_wide_update_is_refused_and_removed_below_feature_level_3(unshared_federation, monkeypatch):
-    masked, declarations, call = unshared_federation, [], LeaderClient.call
-
-    async def call_older_leader(leader, endpoint, request, *arguments):
-        if endpoint is SUBMIT_UPDATE:
-            declarations.append(request.declaration)
-        return await call(leader, endpoint, request, *arguments)
-
-    async def fetch_older_profile(leader):
-        return dataclasses.replace(await fetch_profile(leader), feature_level=2)
-
-    base, directory = masked.fetch_version(), masked.directories[0]
-    store_unsent_update(directory, base, add_noise(base, 77), {"fusion": 100})
-    monkeypatch.setattr(LeaderClient, "call", call_older_leader)
-    monkeypatch.setattr("blockfed.site.site.fetch_profile", fetch_older_profile)
-
-    with (
-        resume_update(directory) as (_, submission),
-        pytest.raises(UpdateRefusedError, match="level 3"),
-    ):
-        submission.wait_until_accepted(TIMEOUT)
-
-    assert {declaration.wide_chunks for declaration in declarations} == {""}
-    assert not list(directory.glob("outbox/*.json"))
 
 
 def test_site_check_counts_wide_chunks(masked, monkeypatch):

@@ -21,7 +21,7 @@ from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.coordinator.state.records import ClusterState
 from blockfed.server.deployment.federation import Federation
-from blockfed.storage.records import read_record, write_record
+from blockfed.storage.records import read_record
 from tests.control.harness import create_cluster, run_command, submit_increment
 
 TIMEOUT = 60
@@ -177,15 +177,6 @@ def test_interrupted_backup_restores_its_snapshot(incident):
     assert result.state.version_names == {"clinical": 1}
     assert result.state.settings.rounds.max_staleness == 1
     assert result.sites["revoked"].state is SiteState.REVOKED
-
-
-def test_survivor_raises_the_feature_level_of_an_earlier_backup(incident):
-    snapshot = read_record(incident.backup / "snapshot.json", Snapshot)
-    state = ClusterState.decode(snapshot.values["state"]).replace(feature_level=1, version_names={})
-    values = snapshot.values | {"state": state.model_dump_json()}
-    write_record(incident.backup / "snapshot.json", snapshot.replace(values=values))
-
-    assert incident.restore().state.feature_level == 2
 
 
 def test_restore_needs_no_user_name_and_fills_a_linked_directory(incident, tmp_path):

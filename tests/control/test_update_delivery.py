@@ -270,14 +270,13 @@ def test_frozen_blocks_count_reaches_the_example_threshold(cluster, site, link):
     assert link.list_submit_requests()[-1].declaration.trained_counts["xray"] == 10
 
 
-def test_resumed_update_omits_the_fields_of_a_higher_feature_level(cluster, site, link):
-    leave_unsent_update(site, link, trained_counts={"xray": 7})
-    link.convert_reply = lambda e, r: r.replace(feature_level=1) if e is GET_PROFILE else r
+def test_site_refuses_servers_below_the_minimum_feature_level(site, link):
+    link.convert_reply = lambda e, r: r.replace(feature_level=2) if e is GET_PROFILE else r
 
-    with Client(site) as client:
-        commit_update(cluster, client.pending_submissions[0])
+    with pytest.raises(ConfigurationError, match="feature level 2"), Client(site) as client:
+        start_update(client)
 
-    assert not any(r.declaration.trained_counts for r in link.list_submit_requests())
+    assert not link.list_submit_requests()
 
 
 def test_policy_withholds_the_upload_rate(cluster, site, link):

@@ -4,10 +4,7 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
-import pytest
-
 from blockfed.protocol.budget import PAGE_JOB_COUNT, Charge, Charges, Mechanism
-from blockfed.protocol.errors import RequestError
 from blockfed.server.coordinator.api.budget import merge_charges
 from tests.deterministic.store import Consensus
 
@@ -29,23 +26,10 @@ class InterleavingStore(Consensus):
         return self.apply(transaction)
 
 
-async def merge_jobs(store, indexes, feature_level=3):
+async def merge_jobs(store, indexes):
     context = Mock(get_enrolled_site=AsyncMock(return_value=SimpleNamespace(name="site")))
-    context.state_store.state.feature_level = feature_level
     request = Charges(jobs={f"{index:016x}": CHARGE for index in indexes})
     return await merge_charges(store, context, Mock(), request)
-
-
-def test_second_page_is_written_only_at_feature_level_3_and_always_read():
-    store = InterleavingStore()
-    asyncio.run(merge_jobs(store, range(PAGE_JOB_COUNT), feature_level=2))
-
-    with pytest.raises(RequestError, match="feature level 3"):
-        asyncio.run(merge_jobs(store, [PAGE_JOB_COUNT], feature_level=2))
-    assert list(store.values) == ["budgets/site"]
-
-    asyncio.run(merge_jobs(store, [PAGE_JOB_COUNT]))
-    assert len(asyncio.run(merge_jobs(store, [], feature_level=2)).jobs) == PAGE_JOB_COUNT + 1
 
 
 def test_concurrent_merges_store_each_job_in_one_page():

@@ -21,14 +21,13 @@ def test_restored_version_applies_a_pending_change_of_the_optimizer():
         created_at=0, actor="", command="config set", arguments={RESET_ARGUMENT: ["changed"]}
     )
 
-    blocks = build_successor(parent, 0, [action], 3).manifest.blocks
+    blocks = build_successor(parent, 0, [action]).manifest.blocks
 
     assert blocks["changed"].chunks == (StoredChunk(digest=chunk.digest),)
     assert blocks["other"].chunks == (chunk,)
 
 
-@pytest.mark.parametrize("feature_level", [2, 3])
-def test_restored_version_keeps_the_cumulative_fields_of_the_ledger(feature_level):
+def test_restored_version_keeps_the_cumulative_fields_of_the_ledger():
     samples, counts = {"trunk": {"site": 1.0}}, {"trunk": {"site": 1}}
     cumulative_fields = {
         "action_count": 2,
@@ -42,10 +41,10 @@ def test_restored_version_keeps_the_cumulative_fields_of_the_ledger(feature_leve
     parent_ledger = Ledger(blocks=holds | {"head": BlockHealth()}, **cumulative_fields)
     parent = VersionRecord.build(None, "0" * 64, {}, parent_ledger, 0)
 
-    record = build_successor(build_successor(parent, 0, [], feature_level), 0, [], feature_level)
+    record = build_successor(build_successor(parent, 0, []), 0, [])
 
     assert {name: getattr(record.ledger, name) for name in cumulative_fields} == cumulative_fields
-    assert record.ledger.earlier_holds == (holds if feature_level == 3 else {})
+    assert record.ledger.earlier_holds == holds
     other_fields = {"updates", "blocks", "earlier_holds", "metrics", "evaluations", "actions"}
     unused_fields = {"sample_bases", "norm_drifts"}
     assert Ledger.model_fields.keys() == cumulative_fields.keys() | other_fields | unused_fields

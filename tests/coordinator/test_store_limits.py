@@ -53,7 +53,7 @@ class CheckedLeadership:
 
 def create_state_store(leadership):
     state = ClusterState(
-        latest=PARENT.id, deadline=0, settings=Settings(), grant_key="", feature_level=2
+        latest=PARENT.id, deadline=0, settings=Settings(), grant_key="", feature_level=3
     )
     history = mock.Mock(read_record=mock.AsyncMock(return_value=PARENT))
     return StateStore(leadership, history, state, OpenRound(LAYOUT, PARENT))
@@ -135,13 +135,11 @@ def test_largest_batch_with_envelopes_fits_one_transaction(block_count):
     assert asyncio.run(state_store.record_batch(batch, {}, lambda: True))
 
 
-@pytest.mark.parametrize("feature_level", [2, 3])
-def test_largest_acceptances_fit_their_transactions_and_have_checksums_from_level_3(feature_level):
+def test_largest_acceptances_fit_their_transactions_and_have_checksums():
     state_store, uploads = (
         create_state_store(CheckedLeadership()),
         create_uploads(3, MAX_BLOCK_COUNT, 64),
     )
-    state_store.state = state_store.state.replace(feature_level=feature_level)
     state_store.sites = create_sites(upload.site for upload in uploads)
 
     async def scenario():
@@ -157,7 +155,7 @@ def test_largest_acceptances_fit_their_transactions_and_have_checksums_from_leve
 
     acceptance = Acceptance.decode(state_store.acceptances.list_acceptances()[0].encode())
     assert acceptance.unsettled_mask == "0" * MAX_BLOCK_COUNT
-    assert acceptance.checksum == (2**64 - 1 if feature_level == 3 else None)
+    assert acceptance.checksum == 2**64 - 1
 
 
 def test_seal_of_the_most_blocks_fits_one_transaction():

@@ -8,7 +8,6 @@ import math
 import pytest
 
 from blockfed.protocol import control, membership, persistence, rounds, sites, workers
-from blockfed.server.coordinator import service
 from blockfed.server.coordinator.api import persistence as handler
 from blockfed.server.coordinator.api import versions
 from blockfed.server.coordinator.persistence import persisted
@@ -192,30 +191,6 @@ def test_second_close_persists_again_exactly_if_a_copy_is_lost(damage, disk_coun
         await assert_sites_are_counted(simulation, number, simulation.workload.sites)
 
     run_until_checked(scenario, worker_count=4)  # three machines would have a third copy
-
-
-@pytest.mark.parametrize("feature_level", [1, 2])
-def test_second_close_replaces_corrupt_copies_during_an_upgrade(monkeypatch, feature_level):
-    async def scenario(simulation):
-        number = await accept_all_sites(simulation)
-        state_store = get_context(simulation).state_store
-        state_store.state = state_store.state.replace(feature_level=feature_level)
-        first_ids = await wait_until_persisted(simulation)
-        for node in simulation.cluster.workers:
-            damage_files(simulation, node, "corrupt")
-
-        assert first_ids.isdisjoint(await wait_until_persisted(simulation))
-        assert state_store.state.feature_level == feature_level
-        await exit_sites(simulation)
-        await kill_workers(simulation)
-        await simulation.wait_until(lambda: simulation.auditor.void_count, "the round is voided")
-        await assert_sites_are_counted(simulation, number, simulation.workload.sites)
-
-    async def keep_feature_level(_context):
-        await asyncio.Event().wait()
-
-    monkeypatch.setattr(service, "maintain_feature_level", keep_feature_level)
-    run_until_checked(scenario)
 
 
 def test_chunks_that_are_lost_before_the_completion_are_not_confirmed():

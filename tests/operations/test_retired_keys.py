@@ -10,7 +10,7 @@ import pytest
 from blockfed import Client
 from blockfed.errors import BlockfedError
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
-from blockfed.security.authority import CertificateAuthority
+from blockfed.security.authority import ETCD_LABEL, CertificateAuthority
 from blockfed.security.trust import read_trusted_pems
 from blockfed.server.deployment.nodes import ReplicaConfig
 from blockfed.site.attestation import read_attestation
@@ -130,6 +130,7 @@ def test_key_from_below_feature_level_3_gets_an_etcd_authority(tmp_path, monkeyp
         ignore = shutil.ignore_patterns("data")
         old_disk = shutil.copytree(replica.directory, tmp_path / "old", ignore=ignore)
         path = CertificateAuthority(operator.directory / "authority").prepare_successor()
+        path.write_bytes(path.read_bytes().partition(b"-----BEGIN " + ETCD_LABEL)[0])
         shutil.copy(path, replica.directory / "authority")
         # The replica's directory is on another machine.
         monkeypatch.setattr("blockfed.operator.rotation.NODES_DIRECTORY_NAME", "absent")

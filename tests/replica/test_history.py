@@ -4,6 +4,7 @@ import gc
 import gzip
 import sys
 import threading
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -56,17 +57,16 @@ class PeerNetwork:
         return Chain(records=self._alter_reply(records))
 
 
-async def prepare_vote(store, network, latest, feature_level=2, retained_numbers=()):
+async def prepare_vote(store, network, latest, retained_numbers=()):
     history = History(store, network, network.peers)
-    history.feature_level = feature_level
     await history.load_chain(latest.id)
     await history.save_records(retained_numbers)
     return history
 
 
-def catch_up(store, network, latest, feature_level=1):
+def catch_up(store, network, latest):
     async def load_and_save():
-        history = await prepare_vote(store, network, latest, feature_level)
+        history = await prepare_vote(store, network, latest)
         await history.save_old_records()
         assert history.has_old_records
 
@@ -83,7 +83,7 @@ RECORDS = build_chain(3 * MAX_CHAIN_LENGTH)
 
 @pytest.mark.parametrize(
     ("stored_records", "call_count"),
-    [([], 6), (RECORDS[:-5], 2), (RECORDS[:10] + RECORDS[20:], 2), (RECORDS, 0)],
+    [([], 5), (RECORDS[:-5], 2), (RECORDS[:10] + RECORDS[20:], 3), (RECORDS, 0)],
     ids=["empty", "old", "gap", "complete"],
 )
 def test_replica_copies_missing_records_in_batches(tmp_path, stored_records, call_count):
@@ -96,13 +96,12 @@ def test_replica_copies_missing_records_in_batches(tmp_path, stored_records, cal
     assert network.call_count == call_count
 
 
-@pytest.mark.parametrize("feature_level", [1, 2])
-def test_peers_with_different_gaps_supply_the_whole_chain(tmp_path, feature_level):
+def test_peers_with_different_gaps_supply_the_whole_chain(tmp_path):
     first = create_store(tmp_path / "first", RECORDS[:30] + RECORDS[40:])
     second = create_store(tmp_path / "second", RECORDS[20:100])
     store = create_store(tmp_path / "own")
 
-    catch_up(store, PeerNetwork(first, second), RECORDS[-1], feature_level)
+    catch_up(store, PeerNetwork(first, second), RECORDS[-1])
 
     assert_stored(store, RECORDS)
 
@@ -134,20 +133,21 @@ def test_interrupted_load_continues_where_it_stopped(tmp_path):
     network = PeerNetwork(create_store(tmp_path / "peer", RECORDS), alter_reply=fail_third_call)
     history = History(create_store(tmp_path / "own"), network, network.peers)
 
+    history._load_digests = AsyncMock(return_value=False)  # no peer lists the ancestors
+
     asyncio.run(load_twice())
 
     assert history.get_digest(0) == RECORDS[0].digest
     assert network.call_count == 4
 
 
-@pytest.mark.parametrize("feature_level", [1, 2])
-def test_disk_of_another_history_is_refused_and_unchanged(tmp_path, feature_level):
+def test_disk_of_another_history_is_refused_and_unchanged(tmp_path):
     forked_records = RECORDS[:5] + build_chain(3, RECORDS[4], created_at=1)
     store = create_store(tmp_path / "own", forked_records)
     network = PeerNetwork(create_store(tmp_path / "peer", RECORDS))
 
     with pytest.raises(ForkedHistoryError, match="version 7"):
-        asyncio.run(prepare_vote(store, network, RECORDS[-1], feature_level))
+        asyncio.run(prepare_vote(store, network, RECORDS[-1]))
 
     assert_stored(store, forked_records)
 
@@ -181,7 +181,7 @@ def test_vote_needs_the_same_calls_for_any_history_and_a_restart_resumes(tmp_pat
     assert [history.get_digest(n) for n in range(version_count)] == [r.digest for r in records]
     assert not history.has_old_records
     assert_stored(store, [records[7], *records[-RECENT_RECORD_COUNT:]])
-    catch_up(store, network, records[-1], feature_level=2)
+    catch_up(store, network, records[-1])
     assert_stored(store, records)
 
 
@@ -191,7 +191,7 @@ def test_chain_corrects_a_wrong_digest_in_a_peers_list(tmp_path):
     network = PeerNetwork(first, create_store(tmp_path / "second", RECORDS[:6]))
     store = create_store(tmp_path / "own")
 
-    catch_up(store, network, RECORDS[-1], feature_level=2)
+    catch_up(store, network, RECORDS[-1])
 
     assert_stored(store, RECORDS)
 
@@ -212,10 +212,9 @@ def test_record_that_no_peer_has_blocks_neither_a_vote_nor_older_records(tmp_pat
     assert_stored(store, RECORDS[:20] + RECORDS[21:])
 
 
-def compress_old_records(store, feature_level=2):
+def compress_old_records(store):
     async def compress_records():
         history = History(store, PeerNetwork(), [])
-        history.feature_level = feature_level
         for number in range(history.highest_number + 1):
             await history.compress_old_record(number)
 
@@ -224,16 +223,15 @@ def compress_old_records(store, feature_level=2):
         asyncio.run(compress_records())
 
 
-@pytest.mark.parametrize(("feature_level", "compressed_count"), [(1, 0), (2, 3)])
-def test_old_records_are_compressed_and_still_served(tmp_path, feature_level, compressed_count):
+def test_old_records_are_compressed_and_still_served(tmp_path):
     records = RECORDS[: RECENT_RECORD_COUNT + 3]
     peer_store, store = create_store(tmp_path / "peer", records), create_store(tmp_path / "own")
 
-    compress_old_records(peer_store, feature_level)
+    compress_old_records(peer_store)
 
     suffixes = [path.suffix for path in sorted((tmp_path / "peer" / "versions").iterdir())]
-    assert suffixes == [".gz"] * compressed_count + [".jsonl"] * (len(records) - compressed_count)
-    catch_up(store, PeerNetwork(peer_store), records[-1], feature_level)
+    assert suffixes == [".gz"] * 3 + [".jsonl"] * (len(records) - 3)
+    catch_up(store, PeerNetwork(peer_store), records[-1])
     assert_stored(store, records)
 
 

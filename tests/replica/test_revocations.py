@@ -15,7 +15,7 @@ def test_replica_repeats_a_replaced_key_until_the_state_has_it(tmp_path, monkeyp
     replacements = {"old": ("new", int(time.time()) + 1000)}
     stored = RevocationList(revoked_credentials=("old",), key_replacements=replacements)
     store_revocations(tmp_path, stored)
-    state = mock.Mock(revoked_credentials=(), feature_level=2, revocations=RevocationList())
+    state = mock.Mock(revoked_credentials=(), revocations=RevocationList())
     peer, leader = Peer(Role.REPLICA, "replica", "0" * 16), mock.AsyncMock()
     synchronizer = revocations.RevocationSynchronizer(
         tmp_path, peer, mock.Mock(state=state), leader

@@ -14,7 +14,7 @@ from blockfed.model.schema import format_names
 from blockfed.operator.operator import Operator
 
 REFRESH_REMEDY = (
-    "A site adopts the change with its next fetch. One that is idle or runs 0.2.0 needs "
+    "A site adopts the change with its next fetch. One that is idle needs "
     "`blockfed site refresh`, and an unused token needs a new invitation. --json lists all."
 )
 
@@ -84,4 +84,4 @@ def refresh_site(
     """At a hospital: adopt a new certificate authority and new replica addresses."""
     with Session(site_directory) as session:
         session.refresh_directory(timeout)
-    print(f"{site_directory} is up to date. Restart any job that runs release 0.2.0.")
+    print(f"{site_directory} is up to date.")

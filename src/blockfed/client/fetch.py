@@ -13,7 +13,7 @@ from blockfed.client.leases import VersionLease
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
 from blockfed.concurrency import run_until_first
-from blockfed.errors import BlockfedError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import Digest, compute_digest
@@ -21,6 +21,7 @@ from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
+from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, RELEASE
 from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
 from blockfed.transport.leader import Backoff, LeaderClient
 from blockfed.transport.links.transfers import (
@@ -50,7 +51,7 @@ class Profile:
     layout: Layout
     schema_digest: Digest
     modalities: tuple[str, ...]
-    feature_level: int = 1  # as of the last fetch
+    feature_level: int = MIN_PROTOCOL_VERSION  # as of the last fetch
     upload_encodings: tuple[str, ...] = ()  # likewise
     frozen_blocks: tuple[str, ...] = ()  # likewise
     is_masked: bool = False
@@ -59,6 +60,11 @@ class Profile:
 async def fetch_profile(leader: LeaderClient) -> Profile:
     reply = await leader.call(GET_PROFILE, Empty())
     layout = Layout(Schema.decode_tolerantly(reply.encoded_schema), reply.extensions)
+    if reply.feature_level < MIN_PROTOCOL_VERSION:
+        raise ConfigurationError(
+            f"the servers are at feature level {reply.feature_level}, but blockfed {RELEASE} needs "
+            f"level {MIN_PROTOCOL_VERSION}; upgrade every server first"
+        )
     schema_digest = compute_digest(reply.encoded_schema.encode())
     return Profile(
         layout,

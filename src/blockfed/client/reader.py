@@ -24,8 +24,6 @@ class VersionReader(Session):
 
     def get_version_names(self, timeout: float | None = None) -> dict[str, int]:
         """Return the number of each version that an operator has named, by name."""
-        if self.run_coroutine(fetch_profile(self._leader), timeout).feature_level < 2:
-            return {}
         return self.run_coroutine(self._leader.call(GET_VERSION_NAMES, Empty()), timeout).numbers
 
     def fetch_named_version(

@@ -216,11 +216,8 @@ def select_upload_encoding(precision: Encoding) -> Encoding:
     return Encoding.LOSSLESS if is_compressed else precision
 
 
-def compress_payload(payload: Payload, *, is_legacy: bool = False) -> Payload:
-    """Return a smaller payload of the same values, or else `payload`.
-
-    With `is_legacy`, as in protocol 1, only an empty payload can replace a lossy one.
-    """
+def compress_payload(payload: Payload) -> Payload:
+    """Return a smaller payload of the same values, or else `payload`."""
     encoding, _, content = payload
     if encoding is Encoding.FLOAT32:
         values = view_values(content)
@@ -229,8 +226,7 @@ def compress_payload(payload: Payload, *, is_legacy: bool = False) -> Payload:
     else:
         return payload
     compressed = encode_values(values, Encoding.LOSSLESS)
-    max_size = 0 if is_legacy and not encoding.is_exact else len(content) - 1
-    return compressed if len(compressed.content) <= max_size else payload
+    return compressed if len(compressed.content) < len(content) else payload
 
 
 def decode_values(payload: Payload) -> Values:

@@ -126,13 +126,12 @@ class EncodingSettings(Record):
     def sort_uploads(cls, encodings: tuple[Encoding, ...]) -> tuple[Encoding, ...]:
         return tuple(sorted(set(encodings), key=lambda encoding: -encoding.value_bits))
 
-    def select_step_encoding(self, feature_level: int) -> Encoding | None:
-        """Return the encoding of a new revision's steps. None: as in protocol 1."""
-        encoding = Encoding.LOSSLESS if self.download == "float32" else Encoding(self.download)
-        return encoding if feature_level >= 2 else None
+    @property
+    def step_encoding(self) -> Encoding:
+        return Encoding.LOSSLESS if self.download == "float32" else Encoding(self.download)
 
     def build_schema_encodings(self) -> EncodingConfig:
-        """Return what a site of protocol 1 uses, which knows neither settings nor int4."""
+        """Return the encodings for the schema, whose stored format has no int4."""
         return EncodingConfig(
             upload=Encoding.INT8 if self.upload[0] is Encoding.INT4 else self.upload[0],
             download="float32" if self.download == "int4" else self.download,

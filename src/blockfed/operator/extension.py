@@ -38,8 +38,6 @@ async def extend_model(leader: LeaderClient, config_path: Path, model_path: Path
     """Return the number of the version that appends the new blocks, once it is committed."""
     config, model = read_config(config_path), await asyncio.to_thread(Checkpoint, model_path)
     layout, status = (await fetch_profile(leader)).layout, await leader.call(GET_STATUS, Empty())
-    if status.feature_level < 2:
-        raise ConfigurationError("model extend needs feature level 2; upgrade every server")
     model.merge_ties(layout.schema.tensors)
     extension = build_extension(
         layout.schema, status.settings, config, model.headers, model.metadata

@@ -34,12 +34,9 @@ def invite_sites(
     timeout: float | None = None,
 ) -> Iterator[tuple[str, str]]:
     """Yield each site's name and token once it is registered. Its earlier token becomes invalid."""
-    if any(entry.is_read_only for entry in entries):
-        operator.check_feature_level("a read-only site", timeout)
     authority = CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
     connection = read_site_connection(operator.directory)
-    has_announcements = operator.get_status(timeout).feature_level >= 2
-    digest = ReplicaAddresses(addresses=connection.replicas).digest if has_announcements else ""
+    digest = ReplicaAddresses(addresses=connection.replicas).digest
     sites = [
         SiteRecord(
             **entry.model_dump(),

@@ -123,7 +123,6 @@ class Operator(OperatorSession):
         self, number: int, name: str, *, move: bool = False, timeout: float | None = None
     ) -> None:
         """Retain a version while it has `name`. `move` takes `name` from another version."""
-        self.check_feature_level("naming a version", timeout)
         request = NamingRequest.model_construct(name=name, number=number, may_move=move)
         self.call(SET_VERSION_NAME, request, timeout)
 
@@ -292,8 +291,6 @@ class Operator(OperatorSession):
             weight_multiplier=weight_multiplier,
             is_read_only=is_read_only,
         )
-        if is_read_only is not None:
-            self.check_feature_level("a read-only site", timeout)
         return self.call(membership.UPDATE_SITE, change, timeout)
 
     def revoke_site(self, name: str, timeout: float | None = None) -> membership.RevocationResult:

@@ -28,7 +28,7 @@ def revoke_sites(
     if unknown_names := set(names) - {site.name for site in operator.get_registry(timeout).sites}:
         detail = f"there is no site {format_names(unknown_names)}, so no site was revoked"
         raise RequestError(ErrorCode.NOT_FOUND, f"{detail}; see `blockfed site list`")
-    if len(names) == 1 or operator.get_status(timeout).feature_level < 2:
+    if len(names) == 1:
         results = [operator.call(REVOKE_SITE, SiteName(name=name), timeout) for name in names]
     else:
         size = MAX_SITES_PER_REQUEST

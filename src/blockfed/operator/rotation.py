@@ -26,7 +26,7 @@ from blockfed.protocol.announcements import (
     Authorities,
     ReplicaAddresses,
 )
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Address, Empty, Role
 from blockfed.security.authority import (
@@ -115,7 +115,6 @@ def retire_authority(operator: OperatorSession, timeout: float | None) -> None:
 
 def announce_replicas(operator: OperatorSession, timeout: float | None) -> list[str]:
     operator.reload_connection()
-    operator.check_feature_level("announcing addresses", timeout)
     replicas = ReplicaAddresses(addresses=operator.connection.replicas)
     operator.call(SET_ANNOUNCEMENT, Announcement(replicas=replicas), timeout)
     return list_uninformed_sites(operator, timeout)
@@ -132,7 +131,6 @@ def _load_current_authority(
     operator: OperatorSession, timeout: float | None
 ) -> CertificateAuthority:
     operator.reload_connection()
-    operator.check_feature_level("rotating the authority", timeout)
     operator.refresh_directory(timeout)
     return CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
 
@@ -144,13 +142,12 @@ def _distribute_key(
 
     The key is never sent over a connection that the old key authenticates.
     """
-    is_supported = operator.get_status(timeout).feature_level >= 3  # by every replica
-    path = authority.prepare_successor(replaces_etcd_authority=is_supported)
+    path = authority.prepare_successor()
     for directory in operator.directory.glob(f"{NODES_DIRECTORY_NAME}/*/{path.parent.name}"):
         write_file_durably(directory / path.name, path.read_bytes())
     pem, names = encode_certificates(read_certificates(path)[:1]).decode(), []
     required_pems = {pem}
-    if is_supported and (etcd_pems := authority.read_etcd_authority(authority.generation + 1)):
+    if etcd_pems := authority.read_etcd_authority(authority.generation + 1):
         required_pems.add(etcd_pems[1].decode())  # a copy from below feature level 3 lacks it
     for address in operator.connection.replicas:
         keys = operator.call_replica(address, LIST_AUTHORITY_KEYS, Empty(), timeout)
@@ -178,9 +175,6 @@ def _wait_for_retirement(
 ) -> None:
     try:
         operator.call_replica(address, CONFIRM_RETIREMENT, Empty(), timeout)
-    except RequestError as error:
-        if error.code is not ErrorCode.NOT_FOUND:  # which a replica of 0.3.0 answers
-            raise
     except TimeoutError as error:
         raise BlockfedError(
             f"the previous authority is retired, but {address.node!r} has not confirmed that "
@@ -211,8 +205,5 @@ def _fetch_mask_certificates(
     operator: OperatorSession, timeout: float | None
 ) -> dict[str, x509.Certificate]:
     """Ask a replica, because neither the gateway nor the firewall lets an operator reach them."""
-    try:
-        pems = operator.call(GET_MASK_CERTIFICATES, Empty(), timeout).certificate_pems
-    except RequestError:  # the replica has an earlier release
-        return {}
+    pems = operator.call(GET_MASK_CERTIFICATES, Empty(), timeout).certificate_pems
     return {name: x509.load_pem_x509_certificate(pem.encode()) for name, pem in pems.items()}

@@ -10,7 +10,6 @@ from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.fetch import fetch_profile
 from blockfed.client.reader import VersionReader
 from blockfed.concurrency import get_monotonic_time
-from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import Summaries
 from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
@@ -127,7 +126,3 @@ class OperatorSession(VersionReader):
 
     def fetch_layout(self, timeout: float | None = None) -> Layout:
         return self.run_coroutine(fetch_profile(self._leader), timeout).layout
-
-    def check_feature_level(self, feature: str, timeout: float | None = None) -> None:
-        if self.get_status(timeout).feature_level < 2:
-            raise ConfigurationError(f"{feature} needs feature level 2; upgrade every server")

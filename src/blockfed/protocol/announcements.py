@@ -1,7 +1,4 @@
-"""The certificate authorities and replica addresses that replace those from a site's token.
-
-Every endpoint needs feature level 2.
-"""
+"""The certificate authorities and replica addresses that replace those from a site's token."""
 
 from functools import cached_property
 
@@ -70,7 +67,6 @@ REPORT_ADOPTION = Call("/v1/adoption", {Role.SITE}, Adoption, Empty, max_request
 REPORT_RENEWAL = Call("/v1/self-renewal", {Role.REPLICA, Role.OPERATOR}, SelfRenewal, Empty)
 # Served by every replica.
 LIST_AUTHORITY_KEYS = Call("/v1/operator/authorities", {Role.OPERATOR}, Empty, KeyList)
-# From release 0.3.1.
 CONFIRM_RETIREMENT = Call("/v1/operator/retirement", {Role.OPERATOR}, Empty, Empty)
 GET_MASK_CERTIFICATES = Call(
     "/v1/operator/mask-certificates", {Role.OPERATOR}, Empty, MaskCertificates

@@ -8,7 +8,7 @@ from blockfed.model.record import OMIT_IF_EMPTY, Count, Digest, PositiveNumber, 
 from blockfed.protocol.rpc import Call, Role
 from blockfed.protocol.sites import MAX_STEP_COUNT
 
-PAGE_JOB_COUNT = 2048  # in one request or etcd value, and for a site below feature level 3
+PAGE_JOB_COUNT = 2048  # in one request or etcd value
 MAX_JOB_COUNT = 16 * PAGE_JOB_COUNT
 
 JobId = Annotated[str, StringConstraints(pattern=r"^[0-9a-f]{16}$")]
@@ -48,5 +48,5 @@ class Charges(Record):
         return self.replace(jobs=self.jobs | newer_jobs)
 
 
-# Served by the coordinator, from feature level 2. The reply is the stored result of the merge.
+# Served by the coordinator. The reply is the stored result of the merge.
 MERGE_CHARGES = Call("/v1/budget/merge", {Role.SITE}, Charges, Charges)

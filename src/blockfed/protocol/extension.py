@@ -1,4 +1,4 @@
-"""The endpoints of `model extend`. They need feature level 2."""
+"""The endpoints of `model extend`."""
 
 from pydantic import JsonValue
 

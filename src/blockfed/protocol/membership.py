@@ -32,11 +32,11 @@ class SiteRecord(Record):
     state: SiteState = SiteState.ENROLLED
     invitation_expires_at: FiniteFloat = 0  # Unix time
     join_key_digest: Digest | None = None  # of the public key that used the token
-    is_read_only: Annotated[bool, OMIT_IF_EMPTY] = False  # it may write no block; from level 2
-    # What the site has adopted, as in `announcements.Adoption`. Both need level 2.
+    is_read_only: Annotated[bool, OMIT_IF_EMPTY] = False  # it may write no block
+    # What the site has adopted, as in `announcements.Adoption`.
     authority_generation: Annotated[int, OMIT_IF_EMPTY] = 0
     replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""
-    # By modality: the latest version when an operator removed it. Needs level 3.
+    # By modality: the latest version when an operator removed it.
     removal_versions: Annotated[dict[Name, int], OMIT_IF_EMPTY] = {}
 
     def record_removals(self, old_modalities: Iterable[str], latest_number: int) -> Self:

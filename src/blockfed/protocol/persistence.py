@@ -4,7 +4,7 @@ from typing import Annotated
 
 from pydantic import Field
 
-from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.model.record import Record
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 from blockfed.protocol.sites import (
     POLL_SECONDS,
@@ -27,10 +27,9 @@ class PersistRequest(Record):
 
     declaration: Declaration
     completion: Completion | None = None
-    # Another value than the default needs feature level 2.
-    poll_seconds: PollSeconds = Field(POLL_SECONDS, exclude_if=lambda value: value == POLL_SECONDS)
-    # The workers that the next plan should avoid. Needs feature level 3.
-    unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024), OMIT_IF_EMPTY] = ()
+    poll_seconds: PollSeconds = POLL_SECONDS
+    # The workers that the next plan should avoid.
+    unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
 
 
 class PersistStatus(RoutingReply):
@@ -44,11 +43,11 @@ class _PersistedCommand(Command):
 
 
 class ListPersisted(_PersistedCommand):
-    verify_checksums: Annotated[bool, OMIT_IF_EMPTY] = False  # from feature level 2
+    verify_checksums: bool = False
 
 
 class PersistedListing(ChunkIndexes):
-    checksums: tuple[int, ...] = ()  # of every copy of the chunks; empty before release 0.3.0
+    checksums: tuple[int, ...] = ()  # of every copy of the chunks
 
 
 class ReadPersisted(_PersistedCommand):
@@ -68,7 +67,7 @@ class Restage(ShardCommand):
 
 
 class CopyPersisted(_PersistedCommand):
-    """Persists each chunk of `sources`, from the first that has it. From protocol version 3."""
+    """Persists each chunk of `sources`, from the first that has it."""
 
     sources: tuple[PersistedSource, ...]
     encrypt_files: bool

@@ -31,5 +31,5 @@ RELAY = Call("/v1/relay", _CALLERS, RelayRequest, RelayReply, accepts_replaced_k
 FORWARD = Call(
     "/v1/replica/forward", {Role.REPLICA}, ForwardedRequest, RelayReply, max_request_bytes=2 << 20
 )
-# From feature level 2. Returns another leader than the request's, or that one at the poll's end.
+# Returns another leader than the request's, or that one at the poll's end.
 WATCH_LEADER = Call("/v1/leader", _CALLERS, LeaderName, LeaderName, accepts_replaced_key=True)

@@ -73,7 +73,7 @@ class ReplicaStatus(Record):
     alerts: tuple[str, ...]
     is_term_starting: bool = False  # it is the leader, but does not serve yet
     is_ahead_of_etcd: bool = False  # its disk has a version above `latest_version`
-    has_disk_alert: bool | None = None  # None before release 0.3.1
+    has_disk_alert: bool = False
     release: str = RELEASE  # of the replica, which builds this record
     protocol_version: int = PROTOCOL_VERSION
 
@@ -95,8 +95,8 @@ _REPLICAS = {Role.REPLICA}
 
 VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=MAX_RECORD_BYTES)
 READ_CHAIN = Call("/v1/replica/chain", _REPLICAS, ChainRequest, Chain)
-LIST_ANCESTORS = Call("/v1/replica/ancestors", _REPLICAS, ChainRequest, AncestorList)  # level 2
-PROBE_WORKERS = Call(  # from protocol version 3
+LIST_ANCESTORS = Call("/v1/replica/ancestors", _REPLICAS, ChainRequest, AncestorList)
+PROBE_WORKERS = Call(
     "/v1/replica/probe-workers",
     _REPLICAS,
     WorkerProbe,

@@ -32,6 +32,7 @@ from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.masks import ChunkSet, Envelope, PublicKey
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Frame, Role, Upload
 from blockfed.protocol.signed import SignedRecord
+from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION
 from blockfed.protocol.witnesses import Attestation, WitnessReport
 
 MAX_EXAMPLE_COUNT = 10**12
@@ -93,7 +94,7 @@ class GrantClaims(Record):
     upload_id: SequenceId
     site: str
     declaration: Declaration
-    encrypt_files: Annotated[bool, OMIT_IF_EMPTY] = False  # of a persisted update, from level 2
+    encrypt_files: Annotated[bool, OMIT_IF_EMPTY] = False  # of a persisted update
 
 
 class Grant(SignedRecord):
@@ -210,7 +211,7 @@ class SubmitRequest(WitnessReport):
     # For admission: the update's size in the schema's encoding, divided by its estimated duration.
     upload_bytes_per_second: PositiveNumber | None = None
     unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
-    telemetry: Annotated[Telemetry | None, OMIT_IF_EMPTY] = None  # with `completion`, from level 2
+    telemetry: Annotated[Telemetry | None, OMIT_IF_EMPTY] = None  # with `completion`
     # The last reply's `awaited_update_id`, if the site has removed that update from its outbox.
     dropped_update_id: Annotated[str, Field(max_length=32), OMIT_IF_EMPTY] = ""
 
@@ -219,18 +220,16 @@ class UploadPlan(Record):
     grant: Grant
     routing: Routing
     is_resumed: bool  # workers may already hold some of the chunks
-    feature_level: int = 1
+    feature_level: int = MIN_PROTOCOL_VERSION
 
     def build_frame(self, chunk_index: int, payload: Payload) -> Frame:
-        """A worker of protocol 1 cannot parse a frame that names its encoding."""
-        encoding = payload.encoding if self.feature_level >= 2 else None
-        return Frame(chunk_index, payload.content, encoding)
+        return Frame(chunk_index, payload.content, payload.encoding)
 
 
 class RoutingReply(Record):
     """A reply that can direct its caller to workers."""
 
-    # The caller refuses a server with one of these credentials. Empty before release 0.3.1.
+    # The caller refuses a server with one of these credentials.
     revoked_node_ids: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
 
 
@@ -239,7 +238,7 @@ class UpdateStatus(RoutingReply):
     plan: UploadPlan | None = None  # if uploading
     outcome: Outcome | None = None  # if committed
     refusal: Refusal | None = None  # if refused
-    # If waiting, from level 3: the site's earlier update that this one may be waiting for.
+    # If waiting: the site's earlier update that this one may be waiting for.
     awaited_update_id: Annotated[str, OMIT_IF_EMPTY] = ""
 
     @field_validator("state", mode="before")
@@ -256,7 +255,9 @@ class SiteProfile(Record):
     encoded_schema: str  # the initial one
     extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
     modalities: tuple[str, ...]
-    feature_level: int = 1  # a request may have the fields of protocol versions up to this one
+    feature_level: int = (
+        MIN_PROTOCOL_VERSION  # a request may have the fields of protocol versions up to this one
+    )
     upload_encodings: tuple[str, ...] = ()  # the most exact first; if empty, the schema's
     frozen_blocks: tuple[str, ...] = ()
     is_masked: Annotated[bool, OMIT_IF_EMPTY] = False  # whether secure aggregation is enabled
@@ -273,7 +274,7 @@ class MaskingParameters(Record):
     weight_capacity: PositiveNumber
     max_delta: PositiveNumber
     max_buffer_value: PositiveNumber
-    wide_chunks: ChunkSet = ""  # those to send with two words for each value; from feature level 3
+    wide_chunks: ChunkSet = ""  # those to send with two words for each value
 
 
 class VersionRequest(WitnessReport):
@@ -294,7 +295,7 @@ class VersionOffer(RoutingReply):
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
     attestation: Attestation | None = None  # of the latest version
     announcement_digest: Annotated[str, OMIT_IF_EMPTY] = ""
-    feature_level: int = 1  # as in `SiteProfile`
+    feature_level: int = MIN_PROTOCOL_VERSION  # as in `SiteProfile`
     upload_encodings: tuple[str, ...] = ()  # likewise
     frozen_blocks: tuple[str, ...] = ()
 

@@ -48,7 +48,7 @@ class Reconcile(Command):
     revoked_credentials: tuple[str, ...]
     is_needed: bool  # False: a draining worker may exit
     attestation: Attestation
-    is_closing: Annotated[bool, OMIT_IF_EMPTY] = False  # throttle readers; needs feature level 2
+    is_closing: bool = False  # throttle readers
 
     @cached_property
     def persisted_id_set(self) -> frozenset[SequenceId]:
@@ -143,7 +143,7 @@ class Fold(ShardCommand):
     parents: LastBatchIds
     members: tuple[FoldMember, ...]
     delegates: Annotated[tuple[WorkerInfo, ...], OMIT_IF_EMPTY] = ()  # those that `members` name
-    has_wide_sums: Annotated[bool, OMIT_IF_EMPTY] = False  # masked, from feature level 3
+    has_wide_sums: bool = False  # with secure aggregation
 
 
 class ReadPartialSums(ShardCommand):
@@ -166,8 +166,7 @@ class Finalize(ShardCommand):
     last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
     total_weights: dict[str, float]  # by block; only the blocks that advance
     parameter_weights: dict[str, float]  # likewise, for the blocks whose parameters advance
-    # Of the parameters. None, at feature level 1: the schema's, in the manifest of protocol 1.
-    step_encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None
+    step_encoding: Encoding | None = None  # of the parameters; None: the schema's
     unmasking: Annotated[Unmasking | None, OMIT_IF_EMPTY] = None
     optimizers: Annotated[dict[str, OptimizerSettings], OMIT_IF_EMPTY] = {}  # as in `Settings`
 

@@ -121,7 +121,7 @@ class CertificateAuthority:
         paths = self.directory.glob(SUCCESSOR_FILE_NAME.format("*"))
         return {encode_certificates(read_certificates(path)[:1]).decode(): path for path in paths}
 
-    def prepare_successor(self, *, replaces_etcd_authority: bool = False) -> Path:
+    def prepare_successor(self) -> Path:
         """Return the next generation's file, whose keys are created once. It does not sign yet."""
         generation = self.generation + 1
         path = self.directory / SUCCESSOR_FILE_NAME.format(generation)
@@ -136,7 +136,7 @@ class CertificateAuthority:
             )
             chain_pem = encode_certificates([*certificates, *self._links])
             write_file_durably(path, encode_private_key(key) + chain_pem)
-        if replaces_etcd_authority and not self.read_etcd_authority(generation):
+        if not self.read_etcd_authority(generation):
             etcd_pem = b"".join(_generate_authority(f"etcd {generation}"))
             etcd_pem = re.sub(rb"(-----(?:BEGIN|END) )", rb"\1" + ETCD_LABEL, etcd_pem)
             write_file_durably(path, path.read_bytes() + etcd_pem)

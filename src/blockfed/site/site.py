@@ -99,7 +99,7 @@ class Site:
         return self._profile
 
     async def attach_ledger(self, ledger: BudgetLedger) -> None:
-        await ledger.synchronize_charges(self._leader, (await self.get_profile()).feature_level)
+        await ledger.synchronize_charges(self._leader)
         self._ledger = ledger
 
     async def fetch_version(
@@ -326,7 +326,7 @@ class Site:
         """Read what a masked or differentially private update needs from the leader."""
         masking = await fetch_masking_parameters(self._directory, self._leader, profile)
         if self._ledger:
-            await self._ledger.synchronize_charges(self._leader, profile.feature_level)
+            await self._ledger.synchronize_charges(self._leader)
         return masking
 
     def _select_newest_layout(self, layout: Layout, version_number: int) -> Layout:

@@ -11,7 +11,7 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.relay import RELAY
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role, replace_addresses
-from blockfed.protocol.sites import POLL_SECONDS, RoutingReply, SiteProfile, VersionOffer
+from blockfed.protocol.sites import POLL_SECONDS, RoutingReply, VersionOffer
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.transport.http.client import HttpNetwork, OutgoingRelayRequest
 from blockfed.transport.http.framing import decode_message
@@ -85,8 +85,6 @@ class LeaderClient:
         while True:
             async with self._watch.interrupt_on_change(lambda: self.presumed_leader.node):
                 reply = await self._call_replicas(endpoint, request, timeout, authorize)
-                if isinstance(reply, SiteProfile | VersionOffer):
-                    self._watch.is_supported = reply.feature_level >= 2
                 if isinstance(reply, VersionOffer):
                     self.on_announcement(reply.announcement_digest)
                 return reply

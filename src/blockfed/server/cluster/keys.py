@@ -93,7 +93,7 @@ async def follow_authorities(
         await asyncio.sleep(ANNOUNCEMENT_POLL_SECONDS)
         try:
             authorities = (await fetch_announcement()).authorities
-        except RequestError:  # the leader has an earlier release
+        except RequestError:
             continue
         if authorities and authorities != adopted:
             try:

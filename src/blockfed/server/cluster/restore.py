@@ -112,11 +112,11 @@ def restore_backup(
         copy = VersionCopy(source, draft)
         copy.copy_records(federation.initial_version, evaluations.summaries)
         state = copy.copy_chunks(state, survivor_numbers or set())
-        record = build_successor(restored, latest.number, actions, state.feature_level, evaluations)
+        record = build_successor(restored, latest.number, actions, evaluations)
         draft.records.commit_record(record)
         # A site compares a new version's parent with the highest version that it has seen.
         while record.manifest.number < highest_number + 2:
-            record = build_successor(record, latest.number, (), state.feature_level)
+            record = build_successor(record, latest.number, ())
             draft.records.commit_record(record)
         draft.records.sync_records()
         blocks = federation.layout.select_extensions(record.manifest.extensions).schema.blocks

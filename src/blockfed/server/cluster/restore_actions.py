@@ -7,7 +7,6 @@ from typing import Any
 
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
-from blockfed.model.version import VersionRecord
 from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.membership import SiteRecord, SiteState
@@ -66,8 +65,6 @@ class ActionReplay:
             self.state = self.state.apply_commit(
                 record.id, record.manifest, record.manifest.created_at
             )
-            if self.state.feature_level < 2 and self._needs_level_2(record):
-                self.state = self.state.replace(feature_level=2)
         for record in source.read_later_records():
             self.repeat_actions(record.ledger.actions, is_restored=False)
 
@@ -101,8 +98,7 @@ class ActionReplay:
             state = state.replace(revoked_credentials=tuple(sorted(credential_ids)))
         elif command == "site update" and (site := self.sites.get(arguments["name"])):
             new_site = SiteRecord.model_validate(site.model_dump() | arguments)
-            if state.feature_level >= 3:
-                new_site = new_site.record_removals(site.modalities, state.latest.number)
+            new_site = new_site.record_removals(site.modalities, state.latest.number)
             self.sites[site.name] = new_site
         elif command == "node announce":
             replicas = Announcement.model_validate(arguments).replicas
@@ -113,7 +109,7 @@ class ActionReplay:
             capacity = WeightCapacity(value=arguments["weight_capacity"])
             self.changed_values[WEIGHT_CAPACITY_KEY] = capacity.model_dump_json()
         elif command == FEATURE_LEVEL_COMMAND:
-            state = state.replace(feature_level=max(state.feature_level, arguments["level"]))
+            state = state.raise_feature_level(arguments["level"])
         else:
             return False
         self.state = state
@@ -129,20 +125,3 @@ class ActionReplay:
             self.sites[name] = SiteRecord(name=name, credential_id=credential_id, modalities=())
         self.sites |= {name: self.sites[name].replace(state=SiteState.REVOKED) for name in names}
         return [self.sites[name].credential_id for name in names]
-
-    def _needs_level_2(self, record: VersionRecord) -> bool:
-        """Release 0.3.0 logged no action when it raised the feature level."""
-        settings = self.state.settings
-        optional_values = [
-            settings.encodings,
-            settings.rounds.min_mixed_examples,
-            settings.training.max_local_epochs,
-            *(v for m in settings.modalities.values() for v in (m.has_tokens, m.max_local_epochs)),
-            *(update.encoding for update in record.ledger.updates),
-        ]
-        return (
-            any(value is not None for value in optional_values)
-            or bool(settings.frozen or settings.optimizers or record.manifest.extensions)
-            or bool(self.state.version_names or self.state.announcement.digest)
-            or any(site.is_read_only for site in self.sites.values())
-        )

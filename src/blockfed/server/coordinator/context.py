@@ -298,7 +298,7 @@ class LeaderContext:
             revoked_credentials=self.state_store.state.revoked_credentials,
             is_needed=self._is_worker_needed(worker),
             attestation=self.witnesses.attest_state(self.state_store),
-            is_closing=self.is_closing and self.state_store.state.feature_level >= 2,
+            is_closing=self.is_closing,
         )
 
     def _is_worker_needed(self, worker: WorkerInfo) -> bool:

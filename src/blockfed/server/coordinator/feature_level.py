@@ -48,7 +48,8 @@ async def maintain_feature_level(context: LeaderContext) -> NoReturn:
             new_level = min(versions.values())  # this replica is among them
             actor = Peer(Role.REPLICA, context.leadership.replica, credential_id="")
             action = build_action(actor, FEATURE_LEVEL_COMMAND, level=new_level)
-            await context.state_store.change_state(partial(_set_feature_level, new_level), action)
+            change = partial(ClusterState.raise_feature_level, level=new_level)
+            await context.state_store.change_state(change, action)
             logger.info("the feature level is now %d", new_level)
         elif names != logged_names:
             logger.info("the feature level stays %d: %s are older or down", level, names)
@@ -60,7 +61,3 @@ async def maintain_feature_level(context: LeaderContext) -> NoReturn:
 def _index_oldest_processes(workers: list[WorkerInfo]) -> dict[str, WorkerInfo]:
     """Return the process with the lowest protocol version of each node."""
     return {w.address.node: w for w in sorted(workers, key=lambda w: -w.protocol_version)}
-
-
-def _set_feature_level(level: int, state: ClusterState) -> ClusterState:
-    return state.replace(feature_level=level)

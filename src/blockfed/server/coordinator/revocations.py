@@ -46,12 +46,7 @@ async def send_mask_revocations(context: LeaderContext, node: Address) -> NoRetu
             await context.network.call(node, STORE_REVOCATIONS, state.revocations, TIMEOUT_SECONDS)
         except RequestError as error:
             if not has_failed:
-                logger.warning(
-                    "mask node %s has not stored the revoked keys; it must run blockfed 0.3.1 or "
-                    "later and reach a majority: %s",
-                    node,
-                    error,
-                )
+                logger.warning("mask node %s has not stored the revoked keys: %s", node, error)
             has_failed = True
         else:
             stored_ids, has_failed = state.revoked_credentials, False

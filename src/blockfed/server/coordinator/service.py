@@ -230,6 +230,8 @@ class Coordinator:
         observations.record_version(state_store.round.parent)
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
+        # Before any other value is written, so that no release that cannot read it starts again.
+        await state_store.change_state(ClusterState.raise_feature_level, None)
         placed_workers = state_store.placement.workers if state_store.placement else ()
         await self._witnesses.wait_for_witnesses([worker.address.node for worker in placed_workers])
         self._loss_guard = guard = LossGuard(self._witnesses, leadership, state_store)

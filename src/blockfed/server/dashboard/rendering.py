@@ -39,8 +39,7 @@ class Overview:
         self._context = {
             "status": status,
             "replicas": status.replicas,
-            # A leader of release 0.2.0 sends no topics.
-            "alerts": status.alerts_by_topic or {"cluster": list(status.alerts)},
+            "alerts": status.alerts_by_topic,
             "blocks": build_block_rows(status.blocks, self._rows, recent_rounds),
             "round_count": len(recent_rounds),
             "state_counts": {state: state_counts[state] for state in SITE_STATES},

@@ -23,12 +23,11 @@ async def remove_unconfirmed_members(
     name: str,
     peers: PeerGroup,
     min_generation: int,
-    must_compare_state: bool,
     must_wait_for_absent: bool,
 ) -> None:
     """Keep the member `name`, and each peer that answers with at least `min_generation`.
 
-    With `must_compare_state`, a peer also needs the same etcd state as `name`.
+    A peer also needs the same etcd state as `name`.
     Waits until those are running voters, and a majority of the replicas. An absent voter is removed
     at once, or with `must_wait_for_absent` after the timeout, unless another one is divergent.
     """
@@ -39,7 +38,7 @@ async def remove_unconfirmed_members(
             raise StoreUnavailableError(f"the etcd member {name} is stopped")
         names, divergent_names = {name}, set()
         for peer_name, disk in identities.items():
-            is_equal = await peers.compare_state(peer_name, gateway) if must_compare_state else True
+            is_equal = await peers.compare_state(peer_name, gateway)
             if is_equal is False:
                 divergent_names.add(peer_name)
             elif is_equal and disk.generation >= min_generation:

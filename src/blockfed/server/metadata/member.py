@@ -115,25 +115,22 @@ class MemberSupervisor:
         if self.has_outdated_trust():
             self._restart_requested.set()
 
-    async def remove_divergent_members(
-        self, highest_number: int | None, feature_level: int
-    ) -> None:
+    async def remove_divergent_members(self, highest_number: int | None) -> None:
         """Remove each member that has not read the accepted loss up to `highest_number`.
 
         `highest_number` is None for a loss that is not accepted yet. In both cases, a member
-        must have this one's etcd state. Below `feature_level` 3, any answer counts instead.
+        must have this one's etcd state.
         """
         min_generation = 0
         if highest_number is not None:
             self.disk_evidence.record_accepted_loss(highest_number)
-            min_generation = self.disk_evidence.min_generation if feature_level >= 3 else 0
+            min_generation = self.disk_evidence.min_generation
         await remove_unconfirmed_members(
             self._name,
             self._peers,
             min_generation,
-            must_compare_state=feature_level >= 3,
-            # From level 3, the start markers keep out a divergent member that returns meanwhile.
-            must_wait_for_absent=feature_level >= 3 and highest_number is None,
+            # The start markers keep out a divergent member that returns meanwhile.
+            must_wait_for_absent=highest_number is None,
         )
 
     def _read_trust(self) -> bytes:

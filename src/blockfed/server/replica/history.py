@@ -40,7 +40,6 @@ class History:
     """
 
     def __init__(self, store: RecordStore, network: Network, peers: Sequence[Address]) -> None:
-        self.feature_level = 1  # as last read from etcd
         self._store = store
         self._network = network
         self._peers = list(peers)
@@ -87,7 +86,7 @@ class History:
         self._mark_committed(latest)
         while number := max((n for n in self._unlinked_numbers if n <= latest.number), default=0):
             is_old = latest.number - number >= RECENT_RECORD_COUNT
-            if is_old and self.feature_level >= 2 and await self._load_digests(number):
+            if is_old and await self._load_digests(number):
                 continue
             try:
                 await self._read_unsaved_chain(number)
@@ -144,8 +143,7 @@ class History:
         return False
 
     async def compress_old_record(self, number: int) -> None:
-        """Below feature level 2, the replica may return to a release that cannot read it."""
-        if self.feature_level >= 2 and number < self._first_recent_number:
+        if number < self._first_recent_number:
             with contextlib.suppress(OSError):  # such as a full disk; the record stays as it is
                 await asyncio.to_thread(self._store.compress_record, self._get_version(number))
 

@@ -39,12 +39,12 @@ class RevocationSynchronizer:
 
     async def run(self) -> NoReturn:
         """Raises `ConfigurationError` once this replica's own credential is revoked."""
-        synchronized: tuple[tuple[str, ...], int] | None = None
+        synchronized: tuple[str, ...] | None = None
         has_repeated = False
         while True:
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
             state = self._replica.state
-            if state is None or synchronized == (state.revoked_credentials, state.feature_level):
+            if state is None or synchronized == state.revoked_credentials:
                 continue
             if self._peer.credential_id in state.revoked_credentials:
                 raise ConfigurationError(
@@ -56,13 +56,13 @@ class RevocationSynchronizer:
             try:
                 await asyncio.to_thread(store_revocations, self._directory, self._revocations)
                 # After a restore, the state has the IDs, but the registry does not show them yet.
-                if state.feature_level >= 2 and (lost_ids or not has_repeated):
+                if lost_ids or not has_repeated:
                     await self._leader.call(REPEAT_REVOCATIONS, self._revocations)
                     has_repeated = True
                     if lost_ids:  # a leader whose clock is ahead drops replaced keys as expired
                         await asyncio.sleep(RETRY_SECONDS)
                         continue
-                synchronized = state.revoked_credentials, state.feature_level
+                synchronized = state.revoked_credentials
             except (OSError, RequestError) as error:
                 logger.warning("cannot synchronize the revocations: %s", error)
                 await asyncio.sleep(RETRY_SECONDS)

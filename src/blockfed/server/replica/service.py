@@ -170,7 +170,6 @@ class Replica:
                     self._request_maintenance()
                 self.state, self._is_registered = state, True
                 self._version_before_read = known_version
-                self.history.feature_level = state.feature_level if state else 1
                 if state and state.lost_versions:
                     self._witnesses.disk_evidence.record_accepted_loss(state.lost_versions[-1][1])
             await asyncio.sleep(POLL_INTERVAL_SECONDS)

@@ -11,7 +11,7 @@ from blockfed.codec.steps import trim_chain
 from blockfed.model.capacity import MAX_STEP_COUNT, MAX_STEPS_PER_CHUNK
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Chunk, Layout
-from blockfed.model.manifest import LegacyStep, StoredChunk, StoredStep
+from blockfed.model.manifest import StoredChunk, StoredStep
 from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -107,9 +107,7 @@ class Finalizer:
             chunk.select_encoding(step_encoding or chunk.step_encoding),
         )
         chain_limit = min(MAX_STEPS_PER_CHUNK, -(-MAX_STEP_COUNT // len(self._layout.chunks)))
-        # A manifest of protocol 1, whose commands name no encoding, has no chains.
-        max_step_count = chain_limit if step_encoding else 0
-        return None if step is None else _build_result(chunk, old, step, max_step_count)
+        return None if step is None else _build_result(chunk, old, step, chain_limit)
 
 
 def _select_weights(command: Finalize, chunk: Chunk) -> Mapping[str, float]:
@@ -135,12 +133,11 @@ def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_coun
         new = old.replace(optimizer_digests=new.optimizer_digests)
     elif step.encoded_step is not None:
         encoding, _, content = step.encoded_step
-        link = LegacyStep(digest=compute_digest(content), base_digest=old.digest)
-        payloads[link.digest] = content
-        last_step = StoredStep(**dict(link), encoding=encoding, size=len(content))
-        steps = (*old.list_steps(chunk), last_step)
-        new = new.replace(
-            step=link if encoding is Encoding.INT8 else None,
-            steps=tuple(trim_chain(steps[-max_step_count:], chunk.size)) if max_step_count else (),
+        digest = compute_digest(content)
+        payloads[digest] = content
+        last = StoredStep(
+            digest=digest, base_digest=old.digest, encoding=encoding, size=len(content)
         )
+        steps = (*old.list_steps(chunk), last)[-max_step_count:]
+        new = new.replace(steps=tuple(trim_chain(steps, chunk.size)))
     return _Result(new, payloads, step.squared_step_norm)

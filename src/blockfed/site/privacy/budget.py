@@ -144,15 +144,8 @@ class BudgetLedger:
             job.step_count = charges.get_step_count(job.id)
             return True
 
-    async def synchronize_charges(self, leader: LeaderClient, feature_level: int) -> None:
+    async def synchronize_charges(self, leader: LeaderClient) -> None:
         """Merge the ledger and the cluster's copy into both."""
-        if feature_level < 2:
-            logger.warning(
-                "servers at feature level %d keep no copy of %s, so a restore would lose charges",
-                feature_level,
-                self._path,
-            )
-            return
         await self._exchange_charges(leader, is_trusted=False)
 
     async def import_charges(self, leader: LeaderClient) -> None:

@@ -179,8 +179,6 @@ class MaskingEncoder(DeltaEncoder):
         tensors: Mapping[str, Any],
         example_counts: Mapping[str, Any],
         buffer_only_blocks: Collection[str] = (),
-        *,
-        may_widen: bool = False,
     ) -> None:
         super().__init__(
             layout, base, tensors, example_counts, buffer_only_blocks, Encoding.FLOAT32
@@ -188,7 +186,6 @@ class MaskingEncoder(DeltaEncoder):
         self.encoding = Encoding.MASKED
         self.has_wide_chunks = bool(mask.wide_chunks)
         self._mask = mask
-        self._may_widen = may_widen
         self._squared_norms: dict[int, float] = {}  # by chunk index
         for name, count in self.example_counts.items():
             if not 1 <= count <= MAX_EXAMPLE_COUNT:
@@ -236,7 +233,7 @@ class MaskingEncoder(DeltaEncoder):
                     steps[name] = 1
         names = [name for name, magnitude in units.items() if 0 < magnitude < MIN_NARROW_UNITS]
         wide_chunks = widen_chunks(self._layout, self._mask.wide_chunks, names)
-        if self._may_widen and wide_chunks != self._mask.wide_chunks:
+        if wide_chunks != self._mask.wide_chunks:
             raise NarrowChunkError(wide_chunks)
         if coarse_tensors := [name for name in names if units[name] < steps[name]]:
             logger.warning(

@@ -18,7 +18,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.layout import Layout
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
-from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError, UpdateRefusedError
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import (
     POLL_SECONDS,
     SUBMIT_UPDATE,
@@ -56,10 +56,6 @@ from blockfed.transport.leader import Backoff, LeaderClient
 
 RESEND_TIMEOUT_SECONDS = 5
 MAX_RETRY_SECONDS = 2
-WIDE_UPDATE_FAULT = Refusal(
-    reason=RefusalReason.INVALID_ENVELOPE,
-    detail="the update has wide_chunks, but the servers are below feature level 3; submit it again",
-)
 MISSING_FALLBACK_FAULT = Refusal(
     reason=RefusalReason.INVALID_ENVELOPE,
     detail="the update's fallback is no longer in the outbox; submit the update again",
@@ -205,8 +201,6 @@ class UpdateDelivery:
 
     async def _authorize_update(self, update: PendingUpdate) -> Profile:
         profile, entry = await self._get_profile(), update.entry
-        if profile.feature_level < 2:  # a restore may have returned the servers to release 0.2.0
-            entry.declaration = entry.declaration.replace(trained_counts={}, unchanged_mask="")
         await asyncio.to_thread(self._egress.authorize_update, profile, entry, update.is_resumed)
         return profile
 
@@ -296,22 +290,14 @@ class UpdateDelivery:
                 on_progress = None
 
         while True:
-            feature_level = 0
             try:
-                feature_level = (profile := await self._authorize_update(update)).feature_level
-                if update.entry.declaration.wide_chunks and feature_level < 3:
-                    # The profile may precede an upgrade, or a restore may have undone one.
-                    if (await self._refresh_profile()).feature_level >= 3:
-                        continue
-                    declaration = update.entry.declaration
-                    if outcome := await self._query_outcome(declaration, WIDE_UPDATE_FAULT):
-                        return outcome
-                elif update.entry.matches_layout(profile.layout):
+                profile = await self._authorize_update(update)
+                if update.entry.matches_layout(profile.layout):
                     update.wait_cause = None
                     return await self._attempt_update(
                         update, profile.layout, report_progress, wait_until_stored, duty_cycle
                     )
-                elif outcome := await self._query_outcome(update.entry.declaration):
+                if outcome := await self._query_outcome(update.entry.declaration):
                     return outcome
                 await self._refresh_profile()
             except UpdateRefusedError as error:
@@ -320,10 +306,6 @@ class UpdateDelivery:
                 if not await self._adopt_fallback(update):
                     if outcome := await self._query_fallback_outcome(update):
                         return outcome
-                    raise
-            except RequestError as error:
-                is_invalid = error.code is ErrorCode.BAD_REQUEST
-                if not is_invalid or (await self._refresh_profile()).feature_level >= feature_level:
                     raise
             except CorruptOutboxError:  # confirmed only by a second read, of the stored file
                 await wait_until_stored()

@@ -183,8 +183,7 @@ class Outbox:
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored.
 
-        `trained_counts` is None for servers below feature level 2, which refuse the threshold's
-        fields. With `is_size_fixed`, the size of no payload depends on its values.
+        With `is_size_fixed`, the size of no payload depends on its values.
         `omitted_blocks` enter only the ID, so a retry is one even if they were frozen in between.
         """
         temporary_path, checksums, sizes = claim_spare_file(self._directory), {}, {}
@@ -199,7 +198,7 @@ class Outbox:
             if chunk.block in omitted_blocks or encoder.faults:
                 return
             if chunk.kind is TensorKind.PARAMETER and is_compressed:
-                payload = compress_payload(payload, is_legacy=trained_counts is None)
+                payload = compress_payload(payload)
             location = chunk.locate_payload(encoder.has_wide_chunks)
             checksums[index] = chunk_io.write_chunk(file, location, payload.content)
             sizes[index], encodings[index] = len(payload.content), payload.encoding

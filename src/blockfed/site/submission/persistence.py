@@ -95,7 +95,7 @@ class UpdatePersister:
         declaration = self._entry.declaration
         if not self._entry.matches_layout(profile.layout):
             await asyncio.Event().wait()  # for the sender's outcome, or the outage's timeout
-        poll_seconds = self._leader.poll_seconds if profile.feature_level >= 2 else POLL_SECONDS
+        poll_seconds = self._leader.poll_seconds
         chunks = profile.layout.get_trainable_chunks(
             declaration.example_counts, declaration.buffer_only_blocks
         )
@@ -174,4 +174,4 @@ class UpdatePersister:
         are_connections_lost = all(isinstance(errors[a], ConnectionLostError) for a in failed)
         if len(avoided) == len(addresses) and (was_complete or not are_connections_lost):
             avoided = failed
-        self._unreachable_workers = tuple(avoided) if plan.feature_level >= 3 else ()
+        self._unreachable_workers = tuple(avoided)

@@ -177,7 +177,7 @@ class UpdateSender:
                     await backoff.sleep()
                 elif self._before_completion:
                     await self._before_completion()
-                telemetry = self._build_telemetry() if status.plan.feature_level >= 2 else None
+                telemetry = self._build_telemetry()
 
     async def _authorize_request(
         self, request: SubmitRequest, created_at: float = math.inf
@@ -202,9 +202,7 @@ class UpdateSender:
             stream_key = object()
             open_streams[stream_key] = address
             try:
-                # From level 2 on, a chunk counts at any worker that holds it.
-                known_indexes = staged_indexes if plan.feature_level >= 2 else set()
-                await self._send_chunks(plan, known_indexes, address, chunks, network)
+                await self._send_chunks(plan, staged_indexes, address, chunks, network)
             finally:
                 del open_streams[stream_key]
 
@@ -215,7 +213,7 @@ class UpdateSender:
             send_chunks,
             is_streamed=True,
             streams_per_worker=1 + self._total_bytes // MIN_STREAM_BYTES,
-            list_alternates=list_alternates if plan.feature_level >= 2 else None,
+            list_alternates=list_alternates,
         )
         for address, error in errors.items():
             logger.info("upload to %s failed: %s", address, error)

@@ -54,7 +54,7 @@ class UpdateBuilder:
             trained_counts = derive_trained_counts(schema, profile.modalities, example_counts)
         trained_counts = validate_trained_counts(schema, trained_counts or {})
         self._trained_counts = self._policy_file.policy.round_counts(trained_counts)
-        self._policy_file.check_counts(self._trained_counts)  # declared from feature level 2 only
+        self._policy_file.check_counts(self._trained_counts)
         self._example_counts = self._policy_file.policy.round_counts(example_counts)
         self._metrics = validate_metrics(metrics or {})
         self._step_count = validate_step_count(step_count)
@@ -85,7 +85,7 @@ class UpdateBuilder:
                 encoder,
                 self._metrics,
                 self._step_count,
-                self._trained_counts if profile.feature_level >= 2 else None,
+                self._trained_counts,
                 is_size_fixed,
                 profile.frozen_blocks if sent_blocks else (),
                 changed_tables,
@@ -93,12 +93,12 @@ class UpdateBuilder:
 
         if masking is None:
             return write_draft(DeltaEncoder(*arguments, precision))
-        if (may_widen := profile.feature_level >= 3) and is_size_fixed:
+        if is_size_fixed:
             masking = masking.replace(wide_chunks=widen_chunks(layout, "", layout.schema.tensors))
         while True:
             mask = UpdateMask(self._directory, masking, base.number, profile.schema_digest)
             try:
-                return write_draft(MaskingEncoder(mask, *arguments, may_widen=may_widen))
+                return write_draft(MaskingEncoder(mask, *arguments))
             except NarrowChunkError as error:
                 masking = masking.replace(wide_chunks=error.wide_chunks)
 

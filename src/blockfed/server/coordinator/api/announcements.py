@@ -17,7 +17,6 @@ async def get_announcement(context: LeaderContext, peer: Peer, _: Empty) -> Anno
 
 async def set_announcement(context: LeaderContext, peer: Peer, request: Announcement) -> Empty:
     def change_announcement(state: ClusterState) -> ClusterState:
-        state.check_feature_level("an announcement")
         old, new = state.announcement.authorities, request.authorities
         if old and new and new.generation <= old.generation:
             allowed_pems = old.certificate_pems, old.certificate_pems[:1]  # a retry, a retirement

@@ -14,30 +14,25 @@ async def merge_charges(
     store: MetadataStore, context: LeaderContext, peer: Peer, request: Charges
 ) -> Charges:
     site = await context.get_enrolled_site(peer)
-    max_count = MAX_JOB_COUNT if context.state_store.state.feature_level >= 3 else PAGE_JOB_COUNT
     try:
-        return await _store_charges(store, site.name, request, max_count)
+        return await _store_charges(store, site.name, request)
     except StoreUnavailableError as error:
         raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
 
-async def _store_charges(
-    store: MetadataStore, site_name: str, request: Charges, max_job_count: int
-) -> Charges:
+async def _store_charges(store: MetadataStore, site_name: str, request: Charges) -> Charges:
     """A job never leaves its page, and enters one only if all earlier pages are full."""
     stored = Charges()
     for index in itertools.count():
         key = BUDGET_PREFIX + site_name + (f"/{index}" if index else "")
-        capacity = PAGE_JOB_COUNT if index * PAGE_JOB_COUNT < max_job_count else 0
+        capacity = PAGE_JOB_COUNT if index * PAGE_JOB_COUNT < MAX_JOB_COUNT else 0
         page = await _merge_page(store, key, request, capacity)
         stored = stored.merge_charges(page)
         request = Charges(jobs={k: x for k, x in request.jobs.items() if k not in page.jobs})
         if len(page.jobs) < PAGE_JOB_COUNT:
             break
     if request.jobs:
-        detail = f"site {site_name!r} has charges of more than {max_job_count} jobs"
-        if max_job_count < MAX_JOB_COUNT:
-            detail += "; upgrade the servers to feature level 3"
+        detail = f"site {site_name!r} has charges of more than {MAX_JOB_COUNT} jobs"
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
     return stored
 

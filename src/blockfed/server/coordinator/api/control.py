@@ -89,21 +89,6 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
         if names := validate_optimizers(context.layout, old, state, request.values):
             action.arguments[RESET_ARGUMENT] = list(names)  # known only under the state's lock
-        level_2_values = [
-            new.rounds.min_mixed_examples,
-            *(m.has_tokens for m in new.modalities.values()),
-            new.training.max_local_epochs,
-            *(m.max_local_epochs for m in new.modalities.values()),
-        ]
-        if state.feature_level < 2 and any(value is not None for value in level_2_values):
-            detail = (
-                "min_mixed_examples, has_tokens and max_local_epochs need feature level 2; "
-                "upgrade every server"
-            )
-            raise RequestError(ErrorCode.BAD_REQUEST, detail)
-        if state.feature_level < 2 and new.frozen:
-            detail = "frozen.BLOCK needs feature level 2; upgrade every server"
-            raise RequestError(ErrorCode.BAD_REQUEST, detail)
         added_seconds = new.rounds.duration_seconds - old.rounds.duration_seconds
         return state.replace(deadline=state.deadline + added_seconds)
 

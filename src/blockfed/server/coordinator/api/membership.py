@@ -70,8 +70,7 @@ async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -
     def change_site() -> list[SiteRecord]:
         old_site, state = _get_record(context, request.name), context.state_store.state
         site = old_site.replace(**changes)
-        if state.feature_level >= 3:
-            site = site.record_removals(old_site.modalities, state.latest.number)
+        site = site.record_removals(old_site.modalities, state.latest.number)
         if site.state is SiteState.REVOKED:
             raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
         _check_permissions(context, site)
@@ -191,8 +190,6 @@ def _get_record(context: LeaderContext, name: str) -> SiteRecord:
 
 
 def _check_permissions(context: LeaderContext, site: SiteRecord) -> None:
-    if site.is_read_only:
-        context.state_store.state.check_feature_level("a read-only site")
     known_names = list_modalities(context.layout.schema.blocks)
     if unknown_names := sorted(set(site.modalities).difference(known_names)):
         detail = f"site {site.name!r}: {unknown_names} are not among {known_names}"

@@ -24,7 +24,6 @@ async def get_names(context: LeaderContext, peer: Peer, _: Empty) -> VersionName
 async def set_name(context: LeaderContext, peer: Peer, request: NamingRequest) -> Empty:
     def change_names(state: ClusterState) -> ClusterState:
         if request.number is not None:
-            state.check_feature_level("naming a version")
             state.check_retained(request.number)
             _check_name(state, request)
         return state.set_version_name(request.name, request.number)

@@ -22,7 +22,6 @@ FIRST_POLL_SECONDS = 2  # a site with an unaccepted update waits only 5 s for it
 SLOW_TRANSFER_SECONDS = 2  # two reports of each worker
 MIN_COPY_TIMEOUT_SECONDS = 2
 MAX_PENDING_DISK_ACCESSES = 8  # of a worker whose disk keeps up
-PROTOCOL_1_QUEUE_SECONDS = 20  # such a site exits unpersisted after 30 s without a plan
 
 
 async def persist_update(
@@ -51,7 +50,7 @@ async def persist_update(
         if status is None:
             _check_update_count(context, update)
             poll_seconds = FIRST_POLL_SECONDS
-        transfer = _start_transfer(context, peer, update)
+        transfer = _start_transfer(context, update)
     elif not _have_same_payloads(transfer.update.declaration, declaration):
         transfer.task.cancel()  # a retry's payloads need their own files
         return PersistStatus()
@@ -94,11 +93,9 @@ def _build_status(
         upload_id=update.persisted_id,
         site=update.site,
         declaration=update.declaration,
-        encrypt_files=state.feature_level >= 2,
+        encrypt_files=True,
     )
     addresses = request.unreachable_workers or context.avoided_workers.get(update.site, ())
-    if state.feature_level < 3:  # a worker may persist only its own chunks
-        addresses = ()
     plan = UploadPlan(
         grant=sign_grant(claims, state.grant_key),
         routing=avoid_workers(context, context.routing, addresses),
@@ -108,7 +105,7 @@ def _build_status(
     return PersistStatus(plan=plan)
 
 
-def _start_transfer(context: LeaderContext, peer: Peer, update: PersistedUpdate) -> Transfer:
+def _start_transfer(context: LeaderContext, update: PersistedUpdate) -> Transfer:
     context.completion_limiter.acquire_units(update.site)
     transfer = context.persisted.transfers[update.key] = Transfer(update)
 
@@ -116,21 +113,16 @@ def _start_transfer(context: LeaderContext, peer: Peer, update: PersistedUpdate)
         del context.persisted.transfers[update.key]
         transfer.changed.notify()
 
-    queue_timeout = PROTOCOL_1_QUEUE_SECONDS if peer.protocol_version < 2 else None
-    transfer.task = asyncio.create_task(_run_transfer(context, transfer, queue_timeout))
+    transfer.task = asyncio.create_task(_run_transfer(context, transfer))
     transfer.task.add_done_callback(finish_transfer)
     return transfer
 
 
-async def _run_transfer(
-    context: LeaderContext, transfer: Transfer, queue_timeout: float | None
-) -> bool:
+async def _run_transfer(context: LeaderContext, transfer: Transfer) -> bool:
     """Return whether the update is persisted. Only the workers' disks count as evidence."""
     table = context.persisted
     async with contextlib.AsyncExitStack() as slot:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(queue_timeout):
-                await slot.enter_async_context(table.transfer_slots)
+        await slot.enter_async_context(table.transfer_slots)
         recorded = table.updates.get(transfer.update.key)
         if recorded and await _is_stored(context, recorded, verify_checksums=True):
             return True

@@ -89,7 +89,6 @@ async def advance_update(
                 return _advance_upload(context, upload, request)
             if not _can_start_upload(context, site, declaration):
                 awaited_id, _ = context.awaited_updates.get(site.name, ("", 0))
-                awaited_id = awaited_id if state_store.state.feature_level >= 3 else ""
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
             if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
                 return _advance_upload(context, _start_upload(context, site, declaration), request)
@@ -187,7 +186,7 @@ def avoid_workers(
 
     They stage them like an alternate. If their memory is full, the next plan has the owners again.
     """
-    if not addresses or context.state_store.state.feature_level < 2:
+    if not addresses:
         return routing
     reachable = [i for i, address in enumerate(routing.addresses) if address not in addresses]
     if not reachable:

@@ -37,7 +37,7 @@ def check_masking(
     if not is_masked or envelope is None:
         detail = (
             "the federation uses secure aggregation and accepts only masked updates; the site "
-            "needs blockfed 0.3.0 or later, and must run `blockfed site mask-setup`"
+            "must run `blockfed site mask-setup`"
         )
         return build_refusal(RefusalReason.MASKING_REQUIRED, detail)
     try:

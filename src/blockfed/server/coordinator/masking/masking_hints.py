@@ -8,7 +8,7 @@ from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.ledger import Ledger
 from blockfed.protocol.masks import encode_chunk_set
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.masking.wide_chunks import WIDE_FEATURE_LEVEL, select_wide_chunks
+from blockfed.server.coordinator.masking.wide_chunks import select_wide_chunks
 from blockfed.server.coordinator.state.state_store import StateStore
 
 
@@ -32,8 +32,6 @@ class MaskingHints:
         """No sum is narrow while `capacity` has a reserve, which would make it less exact."""
         may_narrow = capacity <= roster_capacity
         open_round, placement = self._state_store.round, self._state_store.placement
-        if self._state_store.state.feature_level < WIDE_FEATURE_LEVEL:
-            return ""
         workers = placement.workers if placement else ()
         chunk_bytes = open_round.layout.schema.chunk_bytes
         budget = min((_compute_usable_bytes(w, chunk_bytes) for w in workers), default=math.inf)

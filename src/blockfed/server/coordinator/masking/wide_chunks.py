@@ -8,7 +8,6 @@ from blockfed.model.layout import Chunk, Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.schema import TensorKind
 
-WIDE_FEATURE_LEVEL = 3
 MAX_SMALL_BLOCK_BYTES = 1 << 20  # of parameters; such a block is always wide
 # Of the rounding noise in a block's mean. The margin covers a round with far less weight.
 MAX_ABSOLUTE_NOISE = 2**-22

@@ -21,7 +21,6 @@ from blockfed.server.coordinator.persistence.persisted import PersistedUpdate
 CHECK_INTERVAL_SECONDS = 0.5
 RETRY_SECONDS = 10
 MAX_PARALLEL_REPAIRS = 4
-COPY_PROTOCOL_VERSION = 3
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +74,7 @@ async def restore_copies(
             worker_id=worker.worker_id,
             persisted_id=update.persisted_id,
             sources=build_sources(update, inventory, indexes, sequence_id),
-            encrypt_files=context.state_store.state.feature_level >= 2,
+            encrypt_files=True,
             has_wide_chunks=bool(update.declaration.wide_chunks),
         )
         try:
@@ -126,8 +125,7 @@ def _plan_copies(
 
     def can_copy(worker: WorkerInfo) -> bool:
         return (
-            worker.protocol_version >= COPY_PROTOCOL_VERSION
-            and worker.worker_id in staying_ids
+            worker.worker_id in staying_ids
             and worker.machine not in failed_machines
             and context.pool.has_usable_disk(worker)
         )

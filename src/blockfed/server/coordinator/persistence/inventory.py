@@ -57,9 +57,6 @@ async def locate_chunks(
     checksums: set[int] = set()  # equal copies of a chunk share one
 
     async def list_chunks(worker: WorkerInfo) -> None:
-        if verify_checksums and not _has_checksums(worker):
-            inventory[worker] = frozenset()  # a copy that cannot be verified does not count
-            return
         command = ListPersisted(
             sequence_id=context.issue_sequence_id(),
             worker_id=worker.worker_id,
@@ -85,8 +82,7 @@ async def locate_chunks(
             if _has_copies(inventory, indexes, copy_count) and not (
                 is_expected and ask_all_workers
             ):
-                has_checksums = all(_has_checksums(w) for w, held in inventory.items() if held)
-                if require_mirror and has_checksums and add_checksums(checksums) != update.checksum:
+                if require_mirror and add_checksums(checksums) != update.checksum:
                     detail = "the persisted chunks do not match the site's checksum"
                     raise RequestError(ErrorCode.MISSING_STATE, detail)
                 return inventory
@@ -134,10 +130,6 @@ async def send_extensions(
     timeout = context.federation.cluster.worker_timeout_seconds
     with contextlib.suppress(RequestError):
         await context.network.call(worker.address, ASSIGN, command, timeout)
-
-
-def _has_checksums(worker: WorkerInfo) -> bool:
-    return worker.protocol_version >= 2
 
 
 def _has_copies(inventory: Inventory, indexes: Iterable[int], copy_count: int) -> bool:

@@ -29,6 +29,4 @@ async def end_blocked_term(
 
 def _has_working_disk(status: ReplicaStatus) -> bool:
     """Also requires a quorum, without which that replica cannot take over."""
-    if status.has_disk_alert is None:
-        return not status.list_faults()
     return not status.has_disk_alert and status.leader is not None

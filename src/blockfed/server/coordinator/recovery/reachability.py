@@ -8,15 +8,13 @@ from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.replicas import GET_REPLICA_STATUS
-from blockfed.protocol.rpc import Address, Empty, Network, Peer, Role
+from blockfed.protocol.rpc import Address, Network, Peer, Role
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
 from blockfed.server.metadata.leadership import LeadershipLostError
 
 PROBE_INTERVAL_SECONDS = 2
 MAX_PROBE_GAP_SECONDS = 3  # between the incoming probes of a healthy peer
 MIN_SILENCE_SECONDS = 12
-MIN_PROBING_PROTOCOL_VERSION = 3  # earlier releases answer probes, but send none
 
 
 class Reachability:
@@ -30,7 +28,7 @@ class Reachability:
         self._network = network
         self._max_silence_seconds = max(MIN_SILENCE_SECONDS, 2 * leader_timeout)
         self._requested_at = -math.inf  # the last incoming request
-        self._answered_at = -math.inf  # by a peer that sends probes
+        self._answered_at = -math.inf  # by a peer
         self._silent_since = math.inf  # from the first such answer after the last incoming request
         self._changed = Signal()
 
@@ -65,20 +63,10 @@ class Reachability:
                 await self._network.call(
                     address, REPORT_ATTESTATION, WitnessReport(), PROBE_INTERVAL_SECONDS
                 )
-                if self._is_probe_overdue() and await self._is_peer_probing(address):
-                    self._record_answer()
-
-    def _is_probe_overdue(self) -> bool:
-        return get_monotonic_time() - self._requested_at > MAX_PROBE_GAP_SECONDS
-
-    async def _is_peer_probing(self, address: Address) -> bool:
-        status = await self._network.call(
-            address, GET_REPLICA_STATUS, Empty(), PROBE_INTERVAL_SECONDS
-        )
-        return status.protocol_version >= MIN_PROBING_PROTOCOL_VERSION
+                self._record_answer()
 
     def _record_answer(self) -> None:
-        if self._is_probe_overdue():  # a request may have arrived during the call
+        if get_monotonic_time() - self._requested_at > MAX_PROBE_GAP_SECONDS:
             self._answered_at = get_monotonic_time()
             self._silent_since = min(self._silent_since, self._answered_at - MAX_PROBE_GAP_SECONDS)
             self._changed.notify()

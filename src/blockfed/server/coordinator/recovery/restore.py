@@ -7,7 +7,6 @@ from blockfed.model.evaluation import Evaluations
 from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_RESTORE_POINT
-from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import GET_REVOCATIONS, SiteRecord, SiteState
 from blockfed.protocol.rpc import Address, Empty, Network
 from blockfed.server.coordinator.rounds.optimizer_resets import (
@@ -59,15 +58,8 @@ async def _add_later_revocations(
     network: Network, replicas: Sequence[Address], state: ClusterState
 ) -> ClusterState:
     for address in replicas:
-        try:
-            revocations = await network.call(
-                address, GET_REVOCATIONS, Empty(), CALL_TIMEOUT_SECONDS
-            )
-        except RequestError as error:
-            if error.code is not ErrorCode.NOT_FOUND:  # else release 0.2.0, which stores none
-                raise
-        else:
-            state = state.add_revocations(revocations, time.time())
+        revocations = await network.call(address, GET_REVOCATIONS, Empty(), CALL_TIMEOUT_SECONDS)
+        state = state.add_revocations(revocations, time.time())
     return state
 
 
@@ -80,14 +72,13 @@ def build_successor(
     parent: VersionRecord,
     restored_number: int,
     actions: Sequence[Action],
-    feature_level: int,
     evaluations: Evaluations | None = None,
 ) -> VersionRecord:
     """Return a version with the content of `parent`, whose revisions pass those of a lost one."""
     manifest = parent.manifest
     blocks = {name: e.replace(revision=e.revision + 1) for name, e in manifest.blocks.items()}
     blocks = clear_optimizer_state(blocks, list_reset_blocks(actions))
-    ledger = parent.ledger.build_successor(keep_holds=feature_level >= 3).replace(
+    ledger = parent.ledger.build_successor(keep_holds=True).replace(
         evaluations=evaluations or parent.ledger.evaluations.build_successor(manifest.number + 1)
     )
     ledger = append_actions(ledger, parent, actions)

@@ -30,7 +30,7 @@ ACTION_CHECK_INTERVAL_SECONDS = 0.5
 SKIPPED_EPOCH_COUNT = 1_000_000
 
 # `remove_divergent_members` of a supervisor
-MemberRemover = Callable[[int | None, int], Awaitable[None]]
+MemberRemover = Callable[[int | None], Awaitable[None]]
 
 logger = logging.getLogger(__name__)
 
@@ -117,7 +117,7 @@ class LossGuard:
             elif self._is_accepted(loss):
                 state = self._state_store.state
                 if remove_members:
-                    await remove_members(state.lost_versions[-1][1], state.feature_level)
+                    await remove_members(state.lost_versions[-1][1])
                 await self._skip_lost_numbers(network, replicas)
                 # The lost history may have had a restore or an accepted loss, with the same skip.
                 count = max(SKIPPED_EPOCH_COUNT, time.time_ns() // 1000 - self._leadership.epoch)
@@ -126,7 +126,7 @@ class LossGuard:
                 await self._store_acceptance(*self._acceptance)
                 self._acceptance = None
             elif remove_members and may_have_absent_voters:  # one may return before the decision
-                await remove_members(None, self._state_store.state.feature_level)
+                await remove_members(None)
                 may_have_absent_voters = False
             else:
                 await self._witnesses.changed.wait()
@@ -165,7 +165,6 @@ class LossGuard:
                 state_store.round.parent,
                 latest_number,
                 state_store.actions,
-                state_store.state.feature_level,
                 evaluations,
             )
             # The term's own sequence numbers are positive, and a bootstrap precedes any loss.

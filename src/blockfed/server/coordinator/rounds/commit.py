@@ -32,8 +32,7 @@ async def finalize_round(
     """Have the workers compute the new chunks, and return the candidate version."""
     placement = assignment.placement
     old_chunks = sealed.index_old_chunks()
-    feature_level = context.state_store.state.feature_level
-    step_encoding = context.state_store.encodings.select_step_encoding(feature_level)
+    step_encoding = context.state_store.encodings.step_encoding
     sequence_id, unmasking = context.issue_sequence_id(), None
     if sealed.round.is_sealed and (config := context.federation.secure_aggregation):
         capacity = next(iter(sealed.round.envelopes.values())).header.weight_capacity
@@ -100,7 +99,7 @@ async def build_version_without_updates(
     rollback_of: int | None = None,
 ) -> VersionRecord:
     parent = context.state_store.round.parent
-    ledger = parent.ledger.build_successor(keep_holds=context.state_store.state.feature_level >= 3)
+    ledger = parent.ledger.build_successor(keep_holds=True)
     entries = clear_optimizer_state(entries, list_reset_blocks(context.state_store.actions))
     return await _build_record(context, entries, ledger, layout, rollback_of)
 
@@ -118,7 +117,7 @@ async def store_candidate(
         record=record,
         # The operator has sent an extension's chunks to a replica.
         routing=None if record.manifest.new_extension else context.routing,
-        is_early=is_early and context.state_store.state.feature_level >= 2,
+        is_early=is_early,
     )
     return await collect_votes(context.network, context.replicas, request)
 

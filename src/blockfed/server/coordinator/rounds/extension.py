@@ -67,10 +67,8 @@ def validate_extension(context: LeaderContext, request: ExtendRequest) -> Layout
         layout = old.select_extensions((*old.extensions, extension))
     except ConfigurationError as error:
         raise RequestError(ErrorCode.BAD_REQUEST, str(error)) from None
-    if state.feature_level < 2:
-        fault: str | None = "model extend needs feature level 2; upgrade every server"
-    elif context.federation.secure_aggregation:
-        fault = (
+    if context.federation.secure_aggregation:
+        fault: str | None = (
             "model extend is not available with secure aggregation, because the mask service "
             "releases sums only for the blocks that it was created with"
         )

@@ -143,10 +143,7 @@ class ObservationTable:
         while True:
             await asyncio.sleep(CHECKPOINT_INTERVAL_SECONDS)
             with contextlib.suppress(StoreUnavailableError):
-                if state_store.state.feature_level >= 2:
-                    await self._write_checkpoint(store, leadership)
-                else:  # the lost workers hold the feature level, and release 0.2.0 ignores the key
-                    await self._write_cluster_shard(store, leadership)
+                await self._write_checkpoint(store, leadership)
 
     async def _write_checkpoint(self, store: MetadataStore, leadership: Leadership) -> None:
         shards: defaultdict[int, dict[str, SiteObservation]] = defaultdict(dict)

@@ -18,7 +18,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.sites import Refusal, SequenceId
-from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
+from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
 from blockfed.server.coordinator.rounds.schedule import MIN_ROUND_FRACTION
 
 STATE_KEY = "state"  # ClusterState
@@ -61,7 +61,7 @@ class RefusalRecord(Record):
     update_id: str
     round_number: int
     refusal: Refusal
-    index: Annotated[int, OMIT_IF_EMPTY] = 0  # among the site's refusals of the round; from level 3
+    index: Annotated[int, OMIT_IF_EMPTY] = 0  # among the site's refusals of the round
 
     @property
     def key(self) -> str:
@@ -103,7 +103,7 @@ class ClusterState(_StateHeader):
     peak_staleness: int = 0  # the largest S of any commit since `recent_versions` was last changed
     daily_versions: dict[int, int] = {}  # the first version of each day since the Unix epoch
     pinned_versions: tuple[int, ...] = ()
-    version_names: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # from feature level 2
+    version_names: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
     best_versions: tuple[int, ...] = ()
     rollbacks: Annotated[RollbackIndex | None, OMIT_IF_EMPTY] = None  # from feature level 4
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
@@ -138,10 +138,9 @@ class ClusterState(_StateHeader):
         leased_versions = (lease.numbers for lease in self.leases.values())
         return sorted(self.archived_versions.union(self.recent_versions, *leased_versions))
 
-    def check_feature_level(self, feature: str) -> None:
-        if self.feature_level < 2:
-            detail = f"{feature} needs feature level 2; upgrade every server"
-            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    def raise_feature_level(self, level: int = MIN_PROTOCOL_VERSION) -> Self:
+        """The default needs no check of the nodes, because this release refuses all older ones."""
+        return self.replace(feature_level=max(self.feature_level, level))
 
     def set_version_name(self, name: str, number: int | None) -> Self:
         """Return the state in which `name` is that of version `number`, or of none."""

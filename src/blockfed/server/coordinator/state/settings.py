@@ -28,7 +28,7 @@ def resolve_mixed_threshold(state: ClusterState, values: Mapping[str, JsonValue]
     old, new = state.settings.rounds, _build_settings(state.settings, round_values).rounds
     default_count = new.default_mixed_examples
     if MIXED_THRESHOLD_KEY in values:
-        needs_default = values[MIXED_THRESHOLD_KEY] is None and state.feature_level >= 2
+        needs_default = values[MIXED_THRESHOLD_KEY] is None
     else:
         needs_default = old.min_mixed_examples == old.min_table_examples < default_count
     return {MIXED_THRESHOLD_KEY: default_count} if needs_default else {}
@@ -92,7 +92,6 @@ def validate_optimizers(
     for name in sorted({*old.optimizers, *new.optimizers}):
         if old.optimizers.get(name) == new.optimizers.get(name):
             continue
-        state.check_feature_level("blocks.NAME.KEY")
         if name not in layout.blocks:
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared block {name!r}")
         block, table = layout.blocks[name].config, new.optimizers.get(name, OptimizerSettings())

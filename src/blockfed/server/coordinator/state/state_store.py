@@ -256,10 +256,6 @@ class StateStore:
         """Append `batch` to the round. Returns False if `is_still_valid` abandons it."""
         if not is_still_valid():
             return False
-        if self.state.feature_level < 2:
-            batch = batch.replace(updates=tuple(u.replace(encoding=None) for u in batch.updates))
-        if self.state.feature_level < 3:
-            batch = batch.replace(checksums={})
         records = self._build_refusals(refusals)
         key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
         stored = batch if self.state.feature_level >= 4 else batch.replace(refused_updates=())
@@ -523,7 +519,7 @@ class StateStore:
                 update_id=update_id,
                 round_number=self.round.number,
                 refusal=refusal,
-                index=self.refusals.round_counts[site] if self.state.feature_level >= 3 else 0,
+                index=self.refusals.round_counts[site],
             )
             for (site, update_id), refusal in refusals.items()
         ]

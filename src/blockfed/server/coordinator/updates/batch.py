@@ -19,7 +19,6 @@ from blockfed.protocol.workers import (
     WorkerInfo,
 )
 from blockfed.server.coordinator.context import Assignment, LeaderContext
-from blockfed.server.coordinator.masking.wide_chunks import WIDE_FEATURE_LEVEL
 from blockfed.server.coordinator.state.records import BatchRecord
 from blockfed.server.coordinator.updates.prepare import prepare_uploads
 from blockfed.server.coordinator.updates.uploads import FoldTerm, PendingUpload, PreparedUpload
@@ -240,7 +239,6 @@ async def _fold_batch(
     members: Sequence[FoldTerm],
 ) -> None:
     workers = assignment.placement.workers
-    feature_level = context.state_store.state.feature_level
 
     def build_command(worker_index: int, worker: WorkerInfo) -> Fold:
         own_members = tuple(member.build_term(worker_index) for member in members)
@@ -253,7 +251,7 @@ async def _fold_batch(
             parents=context.state_store.round.last_batch_ids,
             members=own_members,
             delegates=tuple(other for other in workers if other.worker_id in delegate_ids),
-            has_wide_sums=context.masks is not None and feature_level >= WIDE_FEATURE_LEVEL,
+            has_wide_sums=context.masks is not None,
         )
 
     await context.send_commands(

@@ -31,13 +31,8 @@ async def run_compactions(context: LeaderContext) -> NoReturn:
     backoff = Backoff()
     while True:
         # An upload that misses a closing round has other weights in the next one.
-        is_enabled = (
-            context.state_store.state.feature_level >= 2
-            and not context.schedule.has_cutoff
-            and (
-                context.state_store.round.has_lost_updates
-                or not context.state_store.round.is_sealed
-            )
+        is_enabled = not context.schedule.has_cutoff and (
+            context.state_store.round.has_lost_updates or not context.state_store.round.is_sealed
         )
         uploads = context.uploads.select_compaction() if is_enabled else []
         if not uploads or context.assignment is None:

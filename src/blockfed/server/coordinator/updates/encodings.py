@@ -16,7 +16,7 @@ def check_upload_encoding(
 ) -> Refusal | None:
     """Permit what was allowed at any time since the update's base, so a change loses no training.
 
-    The schema's encoding is always permitted, because a site of protocol 1 knows no other.
+    The schema's encoding is always permitted, because an outbox of release 0.2.0 has no other.
     """
     if declaration.encoding is Encoding.MASKED:
         return None  # see `check_masking`
@@ -35,7 +35,7 @@ def replace_encodings(
 ) -> ClusterState:
     """Return `state` with `encodings`, and with a record of those that it no longer allows."""
     old = state.settings.get_encodings(layout.schema.encodings)
-    if encodings == old:  # below feature level 2, the state must not have the fields
+    if encodings == old:
         return state
     removed = dict.fromkeys(sorted({*old.upload} - {*encodings.upload}), state.latest.number)
     return state.replace(
@@ -45,10 +45,7 @@ def replace_encodings(
 
 
 def validate_encodings(layout: Layout, state: ClusterState, workers: Iterable[WorkerInfo]) -> None:
-    """Raise unless the servers support the changed encodings of `state`."""
-    if state.feature_level < 2:
-        detail = "a change of encodings needs feature level 2; upgrade every server"
-        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    """Raise unless each of `workers` can stage an update in the encodings of `state`."""
     largest = state.settings.get_encodings(layout.schema.encodings).upload[0]
     update_bytes = layout.compute_transfer_size(layout.blocks, largest)
     for worker in workers:

@@ -40,8 +40,7 @@ async def prepare_uploads(
         return list(zip(*(reply.summaries for reply in replies), strict=True))
 
     summaries = await request_summaries()
-    has_delegates = context.state_store.state.feature_level >= 2
-    for upload_index, parts in enumerate(summaries if has_delegates else ()):
+    for upload_index, parts in enumerate(summaries):
         holders = {i: holder for holder, part in enumerate(parts) for i in part.foreign_indexes}
         holders |= {i: holder for holder, part in enumerate(parts) for i in part.summed_indexes}
         for index, holder in holders.items():
