@@ -90,10 +90,22 @@ One round of 400 sites and 58 blocks, in batches of 20, after a first round. CPU
 
 The seal first took 0.37-0.44 s, in one step of the leader's event loop. It now checks in full only the samples above their lowest limit.
 
+## A monotone weight
+
+A count above the limit first got 4 times the others' total. Beside three sites of 10, a new site with 1,900 examples kept its count,
+and one with 2,500 got 120. The open round's counts would explain both, but rule 1 forbids them.
+
+| Weight, from the parent's counts alone | Fault |
+|---|---|
+| Limit every count to 4 times the others' total | Changes the weight of 1,600 honest examples beside five sites of 16 |
+| Clip to the site's own limit, which omits its previous count | A new site has a higher limit than a larger old one |
+| **Clip to one limit for all sites**, whose total omits one excessive sample | A 200- to 1,000-fold fault beside twelve sites has 94% instead of 80%. A 200-fold one had that already. |
+
 ## What remains
 
 - A 1,000-fold fault passes at a site with 30 times the median steps. The hold has the same allowance, because honest ratios reach 1,195.
-- Two sites with 5,000-fold counts are limited to 80% and not refused, once each is among the other's samples.
+- Two sites with 5,000-fold counts are limited and not refused, once each is among the other's samples.
+- Updates with only buffers have their own count limit, and the only site with a sample has none. The weight is monotone within each kind.
 - A large honest masked update holds its block's first round, and is then refused, because no server can lower its weight.
 - A sudden growth beside absent sites is refused for 25 rounds, and then accepted. So is a lasting fault of all active sites.
 - If all counts grow over 200-fold at once, they are limited for one round, or refused above 1,000-fold without more steps.

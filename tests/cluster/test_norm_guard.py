@@ -131,11 +131,11 @@ def test_large_site_is_limited_only_in_the_block_that_it_dwarfs(tmp_path):
             assert set(submission.wait(TIMEOUT).counted_blocks) == counted_blocks
 
         tensors = large_client.fetch_version(timeout=TIMEOUT).tensors
-        for name, share in [("xray.weight", 0.8), ("fusion.weight", 0.25)]:
+        for name, share in [("xray.weight", 200 / 203), ("fusion.weight", 0.25)]:
             expected = base.tensors[name] + 0.01 * (1 + share)
             np.testing.assert_allclose(tensors[name], expected, rtol=0, atol=1e-6)
         updates = federation.cluster.operator.get_record(2).ledger.updates
-        assert [u.limited_counts for u in updates if u.limited_counts] == [{"encoder.xray": 1200}]
+        assert [u.limited_counts for u in updates if u.limited_counts] == [{"encoder.xray": 20_000}]
 
 
 def test_reported_steps_admit_a_delta_that_is_refused_without_them(tmp_path):

@@ -94,7 +94,7 @@ def test_fault_holds_a_first_round_and_is_refused_in_any_later_one(fields, reaso
 def test_count_just_below_a_refusal_is_limited(other_count):
     updates = [*create_updates(other_count), create_update("large", 10**6)]
 
-    assert run_two_rounds(updates) == ({"large": HELD}, {"large": 4000 * other_count})
+    assert run_two_rounds(updates) == ({"large": HELD}, {"large": 200_000})
 
 
 @pytest.mark.parametrize(
@@ -116,21 +116,43 @@ def test_two_inflated_counts_do_not_excuse_each_other(other_count):
     first_results, limits = run_two_rounds(updates)
 
     assert first_results == dict.fromkeys(sites, HELD)
-    assert limits == dict.fromkeys(sites, 2000 * other_count)
+    assert limits == dict.fromkeys(sites, 9 * (200_000 + 1000 * other_count))
 
 
-def test_new_large_site_is_limited_to_80_percent():
-    _, ledger = run_round(create_updates(3, count=150))
+def test_new_large_site_is_limited_to_200_medians():
+    _, ledger = run_round(create_updates(3, count=10))
+    updates = [create_update("smaller", 1900), create_update("larger", 2500)]
 
-    assert run_round([create_update("large", 60_000)], parent=ledger)[0] == {"large": 4 * 450}
+    assert run_round(updates, parent=ledger)[0] == {"larger": 2000}
 
 
-def test_limited_count_is_positive_if_every_other_count_is_excessive_too():
+@pytest.mark.parametrize("site_count", [3, 6, 40])
+def test_larger_count_never_gets_less_weight(site_count):
+    generator, limited_count = random.Random(site_count), 0
+
+    def draw_updates(count, outlier_probability):
+        exponents = generator.choices([1, 4], [1, outlier_probability], k=count)
+        counts = [round(10 * 10 ** generator.uniform(0, exponent)) for exponent in exponents]
+        return [create_update(f"site-{index}", count) for index, count in enumerate(counts)]
+
+    for _ in range(50):
+        guard = OutlierFilter(LAYOUT, run_round(draw_updates(site_count, 0.3))[1])
+        verdicts = [guard.judge_update(u, Settings()) for u in draw_updates(site_count + 20, 2)]
+        accepted = [verdict for verdict in verdicts if not isinstance(verdict, Refusal)]
+        accepted.sort(key=lambda update: update.example_counts[BLOCK.name])
+        weights = [update.weights[BLOCK.name] for update in accepted]
+
+        assert weights == sorted(weights)
+        limited_count += sum(bool(update.limited_counts) for update in accepted)
+    assert limited_count
+
+
+def test_count_is_limited_if_every_other_count_is_excessive_too():
     _, ledger = run_round([create_update("a", 100), create_update("b", 10**9)], min_contributors=2)
 
     results, _ = run_round([create_update("a", 10**6)], parent=ledger, min_contributors=2)
 
-    assert results == {"a": 4 * 100 // 2}
+    assert results == {"a": 200 * 100}
 
 
 def test_count_within_the_limit_holds_no_block_when_the_other_counts_fall():
@@ -180,10 +202,10 @@ def test_changed_settings_apply_to_the_next_verdict():
     ("other_count", "fields", "expected"),
     [
         (3, {"count": 200 * 1000}, None),
-        (3, {"count": 200 * 1000 + 1}, 4 * 3000),
+        (3, {"count": 200 * 1000 + 1}, 200 * 1000),
         (30, {"count": 9 * 30_000}, None),
-        (30, {"count": 9 * 30_000 + 1}, 4 * 30_000),
-        (3, {"count": 1000 * 1024}, 4 * 3000),
+        (30, {"count": 9 * 30_000 + 1}, 9 * 30_000),
+        (3, {"count": 1000 * 1024}, 200 * 1000),
         (3, {"count": 1000 * 1024 + 1}, COUNT),
         (3, {"norm": 100}, None),
         (3, {"norm": 100.01}, NORM),
@@ -202,7 +224,7 @@ def test_sites_that_exit_after_one_step_get_no_site_refused(step_count):
     updates = create_updates(2, count=16, step_count=1)
     updates.append(create_update("third", 16 * step_count, norm=3000, step_count=step_count))
 
-    assert run_two_rounds(updates) == ({"third": HELD}, {"third": 4 * 32})
+    assert run_two_rounds(updates) == ({"third": HELD}, {"third": 200 * 16})
 
 
 @pytest.mark.parametrize(("small_norm", "large_norm"), [(1, 0), (0, 1), (0, 0)])
@@ -288,7 +310,7 @@ def test_sites_that_send_only_buffers_do_not_excuse_an_inflated_count():
     frozen_updates = [update.replace(norms={}) for update in create_updates(300, "frozen")]
     updates = [*frozen_updates, *create_updates(2), create_update("inflated", 10**6)]
 
-    assert run_two_rounds(updates) == ({"inflated": HELD}, {"inflated": 4 * 2000})
+    assert run_two_rounds(updates) == ({"inflated": HELD}, {"inflated": 200_000})
 
 
 def test_infinite_ratios_turn_the_guard_off():
@@ -374,7 +396,7 @@ def test_two_large_sites_beside_very_small_ones_are_only_limited(small_fields, l
 
     _, ledger = run_round(updates)
 
-    limited_count = 12 * small_fields["count"]
+    limited_count = 9 * (6 * small_fields["count"] + 200 * max(10, small_fields["count"]))
     assert run_round(updates, parent=ledger)[0] == {
         "large-0": limited_count,
         "large-1": limited_count,

@@ -12,7 +12,6 @@ ORDINARY_SIZE_RATIO = 5
 # admits them without a step count, and stays below a 1,000-fold fault.
 MAX_SIZE_ALLOWANCE = 9.5
 MAX_TOTAL_RATIO = 9  # a site with up to 90% of a block's examples is never limited
-LIMITED_TOTAL_RATIO = 4  # the limited sites of a block together have 80% of its examples
 IMPLAUSIBLE_COUNT_FACTOR = 5  # on `max_count_ratio`: by default, 1,000 times the largest other site
 GROUP_COUNT_FACTOR = 20  # on that limit, if several sites exceed it: their agreement is evidence
 MIN_MEDIAN_COUNT = 10  # a ratio to a smaller count means little
@@ -80,27 +79,18 @@ def find_implausible_group(
 
 
 class CountLimit:
-    """An example count is limited if it dwarfs both the median and the other sites' total."""
+    """An example count is clipped to the limit if it dwarfs both the median and the others' total.
+
+    All sites have the same limit, so a larger count never gets less weight.
+    """
 
     def __init__(self, counts: Collection[float], median: float, max_ratio: float) -> None:
-        self._median = median
         self.ordinary_limit = limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
         # Clipped, so that two inflated counts do not raise each other's limit without bound.
-        self._clipped_total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
+        self._other_total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
+        if max(counts) > limit:  # a single large site does not raise its own limit
+            self._other_total -= limit
 
-    def compute_limit(self, own_count: float = math.inf) -> float:
-        """Return the largest count that keeps its full weight.
-
-        `own_count` is the site's entry in `counts`, or 0. By default it is one that was clipped.
-        """
-        if math.isinf(self.ordinary_limit):
-            return math.inf
-        other_total = self._clipped_total - min(own_count, self.ordinary_limit)
-        return max(self.ordinary_limit, MAX_TOTAL_RATIO * other_total)
-
-    def compute_limited_count(self, other_counts: Collection[float], limit: float) -> int:
-        """Return the weight of a count above `limit`, beside the other sites' counts."""
-        ordinary_counts = [count for count in other_counts if count <= limit]
-        limited_site_count = 1 + len(other_counts) - len(ordinary_counts)
-        total = sum(ordinary_counts) or self._median
-        return max(1, int(min(LIMITED_TOTAL_RATIO * total / limited_site_count, limit)))
+    def compute_limit(self) -> float:
+        """Return the largest count that keeps its full weight."""
+        return max(self.ordinary_limit, MAX_TOTAL_RATIO * self._other_total)

@@ -64,19 +64,13 @@ class _BlockLimits:
         counts = self._counts[has_delta]
         if len(counts) == (update.site in counts):
             return math.inf
-        return self._get_count_limit(has_delta).compute_limit(counts.get(update.site, 0))
+        return self._get_count_limit(has_delta).compute_limit()
 
     def has_excessive_count(self, update: AcceptedUpdate) -> bool:
         # A masked update's weight may be below its count, at the site's weight limit.
         applied_count = update.applied_weights.get(self._block, math.inf) / update.weight_factor
         count = min(update.example_counts[self._block], applied_count)
         return count > self.compute_max_count(update)
-
-    def compute_limited_count(self, update: AcceptedUpdate) -> int:
-        has_delta = self._block in update.norms
-        other_counts = [n for site, n in self._counts[has_delta].items() if site != update.site]
-        limit = self.compute_max_count(update)
-        return self._get_count_limit(has_delta).compute_limited_count(other_counts, limit)
 
     def find_excessive_norm(self, update: AcceptedUpdate, factor: float = 1) -> Quantity | None:
         """Return a quantity of `NORM_SUBJECTS` that exceeds `factor` times its limit."""
@@ -137,7 +131,7 @@ class OutlierFilter:
         for block_limits in limits.values():
             if quantity := block_limits.find_excessive_norm(update):
                 return block_limits.build_norm_refusal(update, quantity)
-        counts = {block: limits[block].compute_limited_count(update) for block in limited_blocks}
+        counts = {block: int(limits[block].compute_max_count(update)) for block in limited_blocks}
         return update.replace(limited_counts=counts) if counts else update
 
     def find_outlier_sites(
