@@ -16,7 +16,13 @@ The earlier one rejoins, as before.
 **Tests.** The expected failure imitated a restore by new founders alone, which is symmetric to one old disk beside two restored ones.
 It now also raises the generation. `test_restored_replica_suspends_a_majority_from_before_the_restore` uses the real command.
 
-**Limits, by the code.** The member still rejoins if it never read the restored state, or if the old disks have a restore or an accepted loss with at least its number.
+**A window remained,** found by reading. The generation rose only after the replica had polled the state (0.25 s) and its supervisor had written the next identity (0.5 s).
+A member that was killed in between discarded its log, although the restored cluster could have confirmed changes. The test had waited for that write, which hid it.
+It now kills the member as soon as etcd has a log, and `etcd/discarded` appeared on both the restored replica and another founder.
+`restore` now writes the raised generation, and each founder takes it in the same write as the cluster's ID.
+Making the leader wait for the write was rejected: a member outside the first majority would keep the window.
+
+**Limits, by the code.** The member still rejoins if it joined after the founding and never read the restored state, or if the old disks have a restore or an accepted loss with at least its number.
 
 ## A higher witness had no effect after `accept-loss`
 

@@ -492,10 +492,15 @@ def test_suspension_for_a_fork_names_the_highest_version_of_the_witness(tmp_path
         assert cluster.operator.accept_loss(highest_number, 120) > highest_number
 
 
-def test_restored_replica_suspends_a_majority_from_before_the_restore(tmp_path):
-    """No worker or site is a witness, and the old disks are above the restored version."""
+@pytest.mark.parametrize("restored_index", [0, 1], ids=["restored_replica", "other_founder"])
+def test_restored_replica_suspends_a_majority_from_before_the_restore(tmp_path, restored_index):
+    """No worker or site is a witness, and the old disks are above the restored version.
+
+    The replica is killed as soon as its etcd member has a log, before it has read the state.
+    """
     with create_cluster(tmp_path) as cluster:
         current, *others = cluster.replicas
+        restored = cluster.replicas[restored_index]
         run_command(cluster, "backup", tmp_path / "backup")
         assert [cluster.close_round() for _ in range(4)][-1] == 4
         for node in cluster.workers:
@@ -504,14 +509,13 @@ def test_restored_replica_suspends_a_majority_from_before_the_restore(tmp_path):
             node.kill()
             node.data_directory.rename(node.directory / "disk-copy")
         run_blockfed(
-            "restore", tmp_path / "backup", current.directory, "--highest-version=1"
+            "restore", tmp_path / "backup", restored.directory, "--highest-version=1"
         ).check_returncode()
         for node in cluster.replicas:
             node.start()
-        run_command(cluster, "config", "show", "--timeout=150")
-        old_identity = read_identity(current.directory / "disk-copy")
+        identity_path = current.data_directory / "etcd/identity.json"
         wait_until(
-            lambda: read_identity(current.data_directory).is_restored_after(old_identity), 60
+            lambda: identity_path.exists() and read_identity(current.data_directory).has_started, 60
         )
         current.kill()
         for node in others:

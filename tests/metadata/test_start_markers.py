@@ -70,3 +70,13 @@ def test_abandoned_disk_and_disk_from_before_a_restore_are_no_forks():
     evidence.record_fork(DiskIdentity(founder_disk_ids=("restored",)), "c", peer)
 
     assert not evidence.find_forks()
+
+
+def test_restored_disk_that_joins_a_running_cluster_drops_its_generation():
+    member = DiskIdentity(generation=50, founder_disk_ids=("a", "b", "c"), has_started=True)
+    restored = DiskIdentity(generation=3 * GENERATIONS_PER_LOST_NUMBER).merge_peer(member)
+
+    joined = restored.join_cluster(member.founder_disk_ids, member)
+
+    assert joined.loss_generation == 0
+    assert not joined.merge_peer(member.merge_peer(restored)).must_rejoin

@@ -37,6 +37,7 @@ from blockfed.server.coordinator.state.records import (
     ClusterState,
 )
 from blockfed.server.deployment.federation import Federation
+from blockfed.server.metadata.identity import write_restored_identity
 from blockfed.server.replica.charges import StoredCharges, read_charges
 from blockfed.server.replica.maintenance_api import RESTORE_POINT_FILE_NAME
 from blockfed.server.replica.retained_versions import (
@@ -132,6 +133,7 @@ def restore_backup(
         values[STATE_KEY] = state.model_dump_json()
         write_record(draft.path / RESTORE_POINT_FILE_NAME, Snapshot(values=values))
         write_retained_versions(draft.path, state.retained_versions)
+        write_restored_identity(draft.path / "etcd", state.lost_versions[-1][1])
     return latest.number, record.manifest.number
 
 
@@ -150,7 +152,8 @@ def _create_draft(data_directory: Path) -> Iterator[VersionDirectory]:
     try:
         yield VersionDirectory(path)
         # No cluster starts without the records, not even from the initial version.
-        for name in ("chunks", RESTORE_POINT_FILE_NAME, RETAINED_VERSIONS_FILE_NAME, "versions"):
+        names = "chunks", "etcd", RESTORE_POINT_FILE_NAME, RETAINED_VERSIONS_FILE_NAME, "versions"
+        for name in names:
             (path / name).rename(data_directory / name)
             sync_directory(data_directory)
     finally:

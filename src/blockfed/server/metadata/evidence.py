@@ -8,6 +8,7 @@ from blockfed.server.metadata.identity import (
     ABANDONED_GENERATION,
     GENERATIONS_PER_LOST_NUMBER,
     DiskIdentity,
+    compute_generation_after_loss,
 )
 from blockfed.server.metadata.start_markers import select_disks
 
@@ -44,8 +45,7 @@ class DiskEvidence:
         The bound depends only on the state, so an old copy of a disk that has passed it cannot
         overtake that disk's generation by passing it again.
         """
-        generation = (highest_number + 1) * GENERATIONS_PER_LOST_NUMBER
-        self.min_generation = min(generation, ABANDONED_GENERATION // 2)
+        self.min_generation = compute_generation_after_loss(highest_number)
         self._accepted_number = highest_number
 
     def record_fork(

@@ -14,10 +14,16 @@ from blockfed.model.record import Record
 from blockfed.server.metadata.start_markers import create_marker, has_conflict, prune_markers
 from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, write_file_durably
 
+IDENTITY_FILE_NAME = "identity.json"
 ABANDONED_GENERATION = 1 << 52  # above any that a disk reaches
 GENERATIONS_PER_LOST_NUMBER = 1 << 28  # four years of a running disk
 
 logger = logging.getLogger(__name__)
+
+
+def compute_generation_after_loss(highest_number: int) -> int:
+    """Return the first generation of a disk that follows a loss up to version `highest_number`."""
+    return min((highest_number + 1) * GENERATIONS_PER_LOST_NUMBER, ABANDONED_GENERATION // 2)
 
 
 class DiskIdentity(Record):
@@ -47,13 +53,17 @@ class DiskIdentity(Record):
         generation = max(self.generation, self.seen_generations.get(self.disk_id, 0))
         return self.seen_generations | {self.disk_id: generation}
 
+    @property
+    def loss_generation(self) -> int:
+        """The generation at which the latest restore or accepted loss started this history."""
+        return self.generation - self.generation % GENERATIONS_PER_LOST_NUMBER
+
     def is_restored_after(self, peer: "DiskIdentity") -> bool:
         """Return whether this disk has other founders than `peer`, and has read a later loss."""
         return (
             bool(self.founder_disk_ids and peer.founder_disk_ids)
             and self.founder_disk_ids != peer.founder_disk_ids
-            and self.generation // GENERATIONS_PER_LOST_NUMBER
-            > peer.generation // GENERATIONS_PER_LOST_NUMBER
+            and self.loss_generation > peer.loss_generation
         )
 
     def is_divergent_from(self, peer: "DiskIdentity") -> bool:
@@ -70,9 +80,22 @@ class DiskIdentity(Record):
         for disk_id, generation in peer.known_generations.items():
             if generation > generations.get(disk_id, 0):
                 generations[disk_id] = generation
+        # Every founder has the restored disk's generation before it learns the cluster's ID.
+        is_new_founder = not self.founder_disk_ids and self.disk_id in peer.founder_disk_ids
         return self.replace(
+            generation=max(self.generation, peer.loss_generation if is_new_founder else 0),
             seen_generations=prune_markers(generations),
             founder_disk_ids=self.founder_disk_ids or peer.founder_disk_ids,
+        )
+
+    def found_cluster(self, peers: Iterable["DiskIdentity"]) -> Self:
+        """Return this disk as a founder together with `peers`, unless it has a cluster."""
+        if self.founder_disk_ids:
+            return self
+        disks: list[DiskIdentity] = [self, *peers]
+        return self.replace(
+            founder_disk_ids=tuple(disk.disk_id for disk in disks),
+            generation=max(self.generation, *(disk.loss_generation for disk in disks)),
         )
 
     def merge_own_generation(self, peer: "DiskIdentity") -> Self:
@@ -84,7 +107,11 @@ class DiskIdentity(Record):
 
     def join_cluster(self, founder_disk_ids: tuple[str, ...], peer: "DiskIdentity") -> Self:
         """Return the identity of this disk after `peer` admitted it and its data was discarded."""
-        disk = type(self)(seen_generations=self.seen_generations) if self.must_rejoin else self
+        # A restored disk that never started must not pass for a later history than the peer's.
+        is_unused_restore = not self.has_started and self.loss_generation > peer.loss_generation
+        disk = self
+        if self.must_rejoin or is_unused_restore:
+            disk = type(self)(seen_generations=self.seen_generations)
         if self.is_divergent_from(peer):
             disk = type(self)(seen_generations=peer.known_generations)
         return disk.replace(founder_disk_ids=founder_disk_ids, has_started=True)
@@ -110,11 +137,17 @@ class DiskIdentity(Record):
 Change = Callable[[DiskIdentity], DiskIdentity]
 
 
+def write_restored_identity(directory: Path, highest_number: int) -> None:
+    """Create the identity of a disk that restores a loss up to version `highest_number`."""
+    identity = DiskIdentity(generation=compute_generation_after_loss(highest_number))
+    write_file_durably(create_directory(directory) / IDENTITY_FILE_NAME, identity.encode())
+
+
 class IdentityFile:
     """The current `DiskIdentity`. Changes are serialized, even if their caller is cancelled."""
 
     def __init__(self, directory: Path, has_log: bool) -> None:
-        self._path = directory / "identity.json"
+        self._path = directory / IDENTITY_FILE_NAME
         self._lock = threading.Lock()
         for temporary_path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
             temporary_path.unlink()

@@ -263,9 +263,8 @@ class MemberSupervisor:
             case StartupAction.WAIT_FOR_PEERS:
                 self._set_state(f"waiting for peers{detail}")
             case StartupAction.RECORD_FOUNDERS:
-                disk_ids = tuple(disk.disk_id for disk in (view.identity, *view.peers.values()))
                 await identity_file.commit_change(
-                    lambda own: own.replace(founder_disk_ids=own.founder_disk_ids or disk_ids)
+                    lambda own: own.found_cluster(view.peers.values())
                 )
             case StartupAction.REJOIN:
                 return await self._rejoin_cluster(identity_file)
