@@ -6,7 +6,7 @@ from blockfed.model.record import compute_digest
 from blockfed.protocol.workers import WorkerReport
 from blockfed.server.coordinator.updates.admission import Admission
 from blockfed.server.coordinator.workers.placement import place_chunks
-from tests.coordinator.test_admission_order import build_upload
+from tests.coordinator.test_admission_order import build_upload, grant_upload
 from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers
 
 IDLE = WorkerReport.model_construct(ingest_bytes_per_second=1e6, cpu_utilization=0.01)
@@ -46,7 +46,7 @@ def test_long_upload_moves_to_the_disk_budget_only_on_idle_workers(
     earlier_report, is_slow_expected
 ):
     admission, uploads = build_admission(), build_uploads(1)
-    uploads[0].set_grant(object(), 0, is_resumed=False)
+    grant_upload(uploads[0], 0)
     admission.select_uploads(uploads, 9, 600, [earlier_report] * 2)
 
     admission.select_uploads(uploads, 11, 600, [IDLE] * 2)

@@ -17,6 +17,10 @@ def build_upload(site, block, bytes_per_second, base_number=0, **fields):
     )
 
 
+def grant_upload(upload, now):
+    upload.grant, upload.granted_at, upload.progressed_at = object(), now, now
+
+
 def test_rare_blocks_are_admitted_first_and_then_long_transfers():
     layout = build_layout(dict.fromkeys(SITE_COUNTS, 100))
     placement = place_chunks(layout, build_workers(2), SITE_COUNTS, None)
@@ -107,7 +111,7 @@ def test_stalled_uploads_beyond_the_budgets_lose_their_grants_newest_first():
     admission = build_admission(2, 9)
     uploads = [build_upload(f"site-{index}", "report", 1e3) for index in range(4)]
     for now, upload in enumerate(uploads):
-        upload.set_grant(object(), now, is_resumed=False)
+        grant_upload(upload, now)
     uploads[2].progressed_at = 59
     admission.select_uploads(uploads, 60, 600, [])
 
@@ -171,7 +175,7 @@ def test_later_round_leaves_the_disks_to_an_upload_that_exceeds_the_memory(
     base_number, is_admitted
 ):
     running, large = build_upload("running", "report", 1e6), build_upload("large", "report", None)
-    running.set_grant(object(), 0, is_resumed=False)
+    grant_upload(running, 0)
     running.is_slow = True
     large.declaration = large.declaration.replace(example_counts={"report": 1, "xray": 1})
     small = build_upload("small", "report", 1e6, base_number)

@@ -61,7 +61,7 @@ def measure_record(site_count, block_count):
         )
         for update in batch.updates
     ]
-    state_store.round.append_batch(batch.replace(updates=updates))
+    state_store.round.append_batch(batch.replace(updates=updates), {})
     ledger = state_store.round.build_ledger(norms, norms, {})
     return len(VersionRecord.build(None, "0" * 64, {}, ledger, 0).encode())
 
@@ -138,7 +138,7 @@ def test_update_counts_without_its_metrics_once_the_round_has_too_many(monkeypat
     state_store = build_state_store(1)
 
     for upload in create_uploads(3, metric_count=1):  # of 623 bytes
-        state_store.round.append_batch(build_batch(state_store, [upload]))
+        state_store.round.append_batch(build_batch(state_store, [upload]), {})
 
     assert [len(update.metrics) for update in state_store.round.updates.values()] == [1, 1, 0]
     assert "counts without its metrics" in caplog.text

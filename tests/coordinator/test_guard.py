@@ -58,7 +58,7 @@ def run_round(updates, sites=None, parent=None, **round_config):
         updates=[verdict for site, verdict in verdicts.items() if site not in results],
         refused_updates=[update for update in updates if update.site in results],
     )
-    open_round.append_batch(batch)
+    open_round.append_batch(batch, {})
     _, ledger = seal_round(open_round, settings, sites or create_sites(verdicts)).build_version([])
     health = ledger.blocks[BLOCK.name]
     results |= {u.site: count for u in ledger.updates for count in u.limited_counts.values()}

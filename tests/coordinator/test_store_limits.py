@@ -40,11 +40,12 @@ class CheckedLeadership:
     """Applies each transaction that etcd would accept."""
 
     def __init__(self):
-        self.keys, self.epoch = set(), 1
+        self.keys, self.values, self.epoch = set(), {}, 1
 
     async def write_transaction(self, transaction):
         build_transaction_request(transaction)
         self.keys = self.keys.difference(transaction.deletes).union(transaction.puts)
+        self.values |= transaction.puts
         return True
 
     def count_refusals(self):
@@ -84,6 +85,12 @@ def build_batch(state_store, uploads):
         for upload in uploads
     ]
     return BatchRecord(batch_id=SequenceId(1, 1), updates=tuple(updates))
+
+
+async def void_round(state_store, refusals_by_site):
+    void = BatchRecord(batch_id=SequenceId(1, 2), discards_accumulators=True)
+    refusals = {(site, "0" * 32): refusal for site, refusal in refusals_by_site.items()}
+    await state_store.record_batch(void, refusals, lambda: True)
 
 
 @pytest.mark.parametrize(("block_count", "metric_count"), [(1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)])
@@ -149,11 +156,11 @@ def test_largest_acceptances_fit_their_transactions_and_have_checksums():
             update = batch.updates[0].replace(norms=norms, buffer_norms=norms)
             batch = batch.replace(updates=(update,), checksums={upload.site: 2**64 - 1})
             await state_store.record_batch(batch, {}, lambda: True)
-        await state_store.discard_accumulators({})
+        await void_round(state_store, {})
 
     asyncio.run(scenario())
 
-    acceptance = Acceptance.decode(state_store.acceptances.list_acceptances()[0].encode())
+    acceptance = Acceptance.decode(state_store._leadership.values[f"acceptances/{uploads[0].site}"])
     assert acceptance.unsettled_mask == "0" * MAX_BLOCK_COUNT
     assert acceptance.checksum == 2**64 - 1
 
@@ -168,17 +175,17 @@ def test_seal_of_the_most_blocks_fits_one_transaction():
 def test_round_with_many_sites_is_voided_and_its_refusals_are_pruned_by_one_commit():
     leadership, uploads = CheckedLeadership(), create_uploads(30_000)
     state_store = create_state_store(leadership)
-    state_store.round.append_batch(build_batch(state_store, uploads))
+    state_store.round.append_batch(build_batch(state_store, uploads), {})
 
     async def scenario():
-        await state_store.discard_accumulators({upload.site: REFUSAL for upload in uploads[:350]})
+        await void_round(state_store, {upload.site: REFUSAL for upload in uploads[:350]})
         await state_store.commit_version(PARENT, {})
-        assert leadership.count_refusals() == len(state_store.refusals.records) == 350
+        assert leadership.count_refusals() == len(state_store.updates.refusals) == 350
 
         latest = PARENT.id.replace(number=MAX_STALENESS_LIMIT + 2)
         state_store.state = state_store.state.replace(latest=latest)
         await state_store.commit_version(PARENT, {})
-        assert leadership.count_refusals() == len(state_store.refusals.records) == 0
+        assert leadership.count_refusals() == len(state_store.updates.refusals) == 0
 
     asyncio.run(scenario())
 
@@ -225,11 +232,9 @@ def add_replaced_keys(state, key_count, expires_at):
 def test_round_of_the_most_sites_is_voided_after_their_renewals(key_count):
     state_store, uploads = create_state_store(CheckedLeadership()), create_uploads(MAX_SITE_COUNT)
     state_store.state = add_replaced_keys(state_store.state, key_count, int(time.time()))
-    state_store.round.append_batch(build_batch(state_store, uploads))
+    state_store.round.append_batch(build_batch(state_store, uploads), {})
 
-    asyncio.run(
-        state_store.discard_accumulators({upload.site: REFUSAL for upload in uploads[:100]})
-    )
+    asyncio.run(void_round(state_store, {upload.site: REFUSAL for upload in uploads[:100]}))
 
     assert len(state_store.state.voided_sites) >= (1000 if key_count else MAX_SITE_COUNT - 100)
 

@@ -64,8 +64,8 @@ def force_mechanisms(config, has_compaction):
     ]
     if has_compaction:
         replacements += [
-            (uploads.UploadTable, "has_waiting_uploads", True),
-            (uploads.UploadTable, "is_batch_due", _is_batch_due_after_compaction),
+            (uploads.UploadQueue, "has_waiting_uploads", True),
+            (uploads.UploadQueue, "is_batch_due", _is_batch_due_after_compaction),
         ]
     with contextlib.ExitStack() as stack:
         for owner, name, value in replacements:

@@ -8,13 +8,13 @@ import numpy as np
 from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.workers import RECONCILE
-from blockfed.server.coordinator.persistence.persisted import PersistedUpdate
 from blockfed.server.coordinator.state.records import (
     BATCH_PREFIX,
     PERSISTED_PREFIX,
     STATE_KEY,
     BatchRecord,
     ClusterState,
+    PersistedUpdate,
 )
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
@@ -187,15 +187,17 @@ class Auditor:
             if old_state is None or old_state.latest != self.state.latest:
                 self._audit_commit(self._candidates[self.state.latest.digest])
             elif BATCH_PREFIX in transaction.deleted_prefixes:
-                self.void_count += 1
-                if not self.is_void_justified:
-                    self._fail("store", "the round was voided after the failure of one node")
+                self._audit_void()
         for key, value in transaction.puts.items():
-            is_discard = BATCH_PREFIX in key and BatchRecord.decode(value).discards_accumulators
-            if is_discard and not self.is_void_justified:
-                self._fail("store", "sealed accumulators were lost with the failure of one node")
+            if BATCH_PREFIX in key and BatchRecord.decode(value).discards_accumulators:
+                self._audit_void()
         if transaction.deleted_prefixes or any(BATCH_PREFIX in key for key in transaction.puts):
             self._read_last_batch_ids()
+
+    def _audit_void(self):
+        self.void_count += 1
+        if not self.is_void_justified:
+            self._fail("store", "the round was voided after the failure of one node")
 
     def _read_last_batch_ids(self):
         self._last_batch_ids = {}

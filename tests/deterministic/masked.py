@@ -34,6 +34,7 @@ class MaskAuditor:
         self._cluster = simulation.cluster
         self._fail = simulation.scheduler.record_failure
         self._requested_sets = {}  # likewise, for every request of a seal
+        self._is_sealed = False
         self._members = {}  # of the open round, by site
         self._lost_sites = set()
         self._cluster.fabric.step_observers.append(self._observe_step)
@@ -85,7 +86,9 @@ class MaskAuditor:
                 self.counts["resent_members"] += len(resent_sites)
                 self._members |= {update.site: update for update in batch.updates}
                 self._lost_sites -= resent_sites
+                self._is_sealed |= bool(batch.sealed_sections)
                 if batch.discards_accumulators:
+                    self._members = self._members if self._is_sealed else {}
                     self._lost_sites = set(self._members)
         if BATCH_PREFIX in transaction.deleted_prefixes:
             if blocks := {b for s in self._lost_sites for b in self._members[s].example_counts}:
@@ -95,7 +98,7 @@ class MaskAuditor:
                 )
                 workload.record(events.SealedLoss, events.OPERATOR, number=number, blocks=blocks)
                 self.counts["lost_members"] += len(self._lost_sites)
-            self._members, self._lost_sites = {}, set()
+            self._members, self._lost_sites, self._is_sealed = {}, set(), False
 
 
 def _lose_sealed_accumulators(simulation, loss_count):

@@ -65,8 +65,8 @@ async def delay_batch_of_group(simulation, monkeypatch):
 
     with monkeypatch.context() as patches:
         patches.setattr(uploads, "MIN_GROUP_SIZE", SITE_COUNT)
-        patches.setattr(uploads.UploadTable, "has_waiting_uploads", True)
-        patches.setattr(uploads.UploadTable, "is_batch_due", lambda *_: False)
+        patches.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
+        patches.setattr(uploads.UploadQueue, "is_batch_due", lambda *_: False)
         number = get_context(simulation).state_store.round.number
         await connect_operator(simulation).call(CLOSE_ROUND, VersionNumber(number=number))
         await wait_until_compacted(simulation)

@@ -9,7 +9,7 @@ from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator.rounds import prefetch as early_vote
 from blockfed.server.coordinator.rounds.schedule import Schedule
-from blockfed.server.coordinator.updates.uploads import PendingUpload, UploadTable
+from blockfed.server.coordinator.updates.uploads import PendingUpload, UploadQueue
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.workload import load_workload
 from tests.deterministic.schedule import run_schedule
@@ -55,7 +55,7 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
             masks=None,
             state_store=state_store,
             schedule=Schedule(0, 600, 600),
-            uploads=(uploads := UploadTable()),
+            uploads=(uploads := UploadQueue()),
         )
     )
     assert voter.select_last_batch_ids(now=100) == {}
@@ -68,7 +68,7 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
 
     # An upload without a grant defers only its own blocks, and only while others are left.
     declaration = SimpleNamespace(example_counts={"fusion": 1})
-    uploads.add_upload(PendingUpload("waiting", declaration, active_at=590))
+    uploads.by_site["waiting"] = PendingUpload("waiting", declaration, active_at=590)
     assert voter.select_last_batch_ids(now=590) == {rare: second}
     declaration.example_counts[rare] = 1
     assert voter.select_last_batch_ids(now=590) == open_round.last_batch_ids

@@ -148,7 +148,7 @@ def volatile_seal(monkeypatch):
     async def record_unless_seal(state_store, batch, *arguments):
         if not batch.sealed_sections:
             return await record_batch(state_store, batch, *arguments)
-        state_store.round.append_batch(batch)
+        state_store.round.append_batch(batch, {})
         return True
 
     monkeypatch.setattr(StateStore, "record_batch", record_unless_seal)

@@ -494,10 +494,13 @@ def test_leader_forgets_the_drop_of_an_update_that_is_declared_again():
     async def scenario(simulation):
         await accept_all_sites(simulation)
         context = get_context(simulation)
-        updates = context.state_store.round.updates
-        context.dropped_update_ids |= {site: update.update_id for site, update in updates.items()}
+        updates = list(map(context.updates.get_member, SITES))
+        for update in updates:
+            update.is_withdrawn = True
 
-        await simulation.wait_until(lambda: not context.dropped_update_ids, "every site polls")
+        await simulation.wait_until(
+            lambda: not any(update.is_withdrawn for update in updates), "every site polls"
+        )
 
     run_until_checked(scenario)
 

@@ -61,8 +61,8 @@ def test_schedules_with_compacted_uploads_keep_every_promise(first_seed, monkeyp
 
     monkeypatch.setattr(Shard, "compact_uploads", record_command)
     monkeypatch.setattr(uploads, "MIN_GROUP_SIZE", 2)
-    monkeypatch.setattr(uploads.UploadTable, "has_waiting_uploads", True)
-    monkeypatch.setattr(uploads.UploadTable, "is_batch_due", is_batch_due)
+    monkeypatch.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
+    monkeypatch.setattr(uploads.UploadQueue, "is_batch_due", is_batch_due)
 
     test_schedules_with_delegated_chunks_keep_every_promise(first_seed, monkeypatch)
 
@@ -79,8 +79,8 @@ def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
         await simulation.wait_until(lambda: len(state_store.round.updates) == 4, "all are accepted")
         with monkeypatch.context() as patches:
             patches.setattr(uploads, "MIN_GROUP_SIZE", 4)
-            patches.setattr(uploads.UploadTable, "has_waiting_uploads", True)
-            patches.setattr(uploads.UploadTable, "is_batch_due", lambda *_: False)
+            patches.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
+            patches.setattr(uploads.UploadQueue, "is_batch_due", lambda *_: False)
             await operator.call(CLOSE_ROUND, VersionNumber(number=state_store.round.number))
             await simulation.wait_until(context.uploads.list_groups, "the uploads are compacted")
             await asyncio.sleep(2)

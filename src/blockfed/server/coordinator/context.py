@@ -20,7 +20,7 @@ from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.masking.masking_hints import MaskingHints
-from blockfed.server.coordinator.persistence.persisted import HolderIds, PersistedTable
+from blockfed.server.coordinator.persistence.persisted import HolderIds, PersistenceTracker
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.rounds.schedule import Schedule
 from blockfed.server.coordinator.rounds.votes import VoteMonitor
@@ -28,7 +28,7 @@ from blockfed.server.coordinator.state.lease_writer import LeaseWriter
 from blockfed.server.coordinator.state.observations import ObservationTable
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.coordinator.updates.admission import Admission
-from blockfed.server.coordinator.updates.uploads import CompactedUploads, UploadTable
+from blockfed.server.coordinator.updates.uploads import CompactedUploads
 from blockfed.server.coordinator.workers.balance import Balancer
 from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.coordinator.workers.pool import WorkerPool
@@ -68,7 +68,6 @@ class LeaderContext:
         network: Network,
         leadership: Leadership,
         state_store: StateStore,
-        persisted: PersistedTable,
         witnesses: WitnessTable,
         throttle: ReaderThrottle,
         observations: ObservationTable,
@@ -85,7 +84,7 @@ class LeaderContext:
         self.masking_hints = MaskingHints(state_store)
         self.leadership = leadership
         self.state_store = state_store
-        self.persisted = persisted
+        self.persisted = PersistenceTracker(state_store)
         self.witnesses = witnesses
         self.observations = observations
         self.prober = prober
@@ -97,11 +96,8 @@ class LeaderContext:
         self.version_signal = Signal()  # a version committed, or the term ended
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
-        self.uploads = UploadTable()
+        self.updates, self.uploads = state_store.updates, state_store.updates.uploads
         self.first_round_number = state_store.round.number  # of this term
-        # By site: the update that a later one waits for, and the last round in which it did.
-        self.awaited_updates: dict[str, tuple[str, int]] = {}
-        self.dropped_update_ids: dict[str, str] = {}  # by site: one that it will not resend
         self.avoided_workers: dict[str, tuple[Address, ...]] = {}  # by site, in its last upload
         self.completion_limiter = RateLimiter(
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
@@ -178,8 +174,7 @@ class LeaderContext:
         state, now = self.state_store.state, get_monotonic_time()
         duration_seconds = state.settings.rounds.duration_seconds
         schedule = Schedule(now, state.deadline - time.time(), duration_seconds)
-        schedule.extend_for_sites(state.voided_sites, now)
-        schedule.extend_for_sites(self.state_store.round.sealed_updates, now)
+        schedule.extend_for_sites(self.state_store.list_voided_sites(), now)
         return schedule
 
     def start_round(self) -> None:
@@ -231,7 +226,7 @@ class LeaderContext:
         uploads = [upload for group in groups for upload in group.members]
         self.uploads.exclude_from_groups(uploads)  # others' faults cost each at most one resend
         for upload in uploads:
-            self.uploads.remove_upload(upload)  # its memory is no longer reserved
+            self.updates.remove_upload(upload)  # its memory is no longer reserved
         if sites := [upload.site for upload in uploads]:
             self.schedule.extend_for_sites(sites, get_monotonic_time())
             self.publish_changes(sites)
@@ -318,9 +313,7 @@ class LeaderContext:
 
     def _handle_mask_recovery(self) -> None:
         """Await the voided sites again: before the seal, each resend needs the mask service."""
-        state_store, open_round = self.state_store, self.state_store.round
-        voided_sites = state_store.sites.keys() & state_store.state.voided_sites
-        if not open_round.is_sealed and (sites := voided_sites - open_round.updates.keys()):
+        if not self.state_store.round.is_sealed and (sites := self.state_store.list_voided_sites()):
             self.schedule.restart_extension("mask_outage")
             self.schedule.extend_for_sites(sites, get_monotonic_time())
 
@@ -341,6 +334,5 @@ class LeaderContext:
         for grant in report.grants if self.is_recovering else ():
             # Whether the update is already final is checked again before it joins a batch.
             # Its blocks are unknown if the history has lost an extension.
-            has_known_blocks = grant.declaration.example_counts.keys() <= self.layout.blocks.keys()
-            if has_known_blocks and grant.site not in self.state_store.round.updates:
-                self.uploads.adopt_grant(grant, now)
+            if grant.declaration.example_counts.keys() <= self.layout.blocks.keys():
+                self.updates.adopt_grant(grant, now)

@@ -28,7 +28,6 @@ from blockfed.server.coordinator import api
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.feature_level import maintain_feature_level
 from blockfed.server.coordinator.masking.weight_capacity import INITIAL_WEIGHT_CAPACITY
-from blockfed.server.coordinator.persistence.persisted import PersistedTable
 from blockfed.server.coordinator.recovery.blocked_disk import end_blocked_term
 from blockfed.server.coordinator.recovery.reachability import Reachability
 from blockfed.server.coordinator.recovery.restore import load_restore_point
@@ -225,7 +224,6 @@ class Coordinator:
             state,
             self._federation.secure_aggregation,
         )
-        persisted = await PersistedTable.load_updates(self._store, leadership)
         observations = ObservationTable(await self._store.get_prefix(OBSERVATION_PREFIX))
         observations.record_version(state_store.round.parent)
         # If another leader had written between those reads, this write would fail.
@@ -245,7 +243,6 @@ class Coordinator:
             self._network,
             leadership,
             state_store,
-            persisted,
             self._witnesses,
             self._throttle,
             observations,

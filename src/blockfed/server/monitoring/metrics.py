@@ -107,7 +107,7 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     yield _build_gauge("assigned_workers", "Worker processes that own chunks.", worker_count)
     yield _build_gauges("round_updates", "In the open round.", "state", count_updates(context))
     refusal_counts = dict.fromkeys(map(str, RefusalReason), 0)
-    for record in state_store.refusals.records.values():
+    for record in state_store.updates.refusals.values():
         refusal_counts[record.refusal.reason] += record.round_number == state_store.round.number
     yield _build_gauges("round_refusals", "In the open round.", "reason", refusal_counts)
     for name, description, values in (

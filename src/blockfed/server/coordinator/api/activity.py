@@ -14,7 +14,7 @@ from blockfed.server.coordinator.state.records import RefusalRecord
 async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty) -> SiteActivities:
     state_store = context.state_store
     ordered_refusals = sorted(
-        state_store.refusals.records.values(),
+        context.updates.refusals.values(),
         key=lambda record: (record.round_number, record.index),
     )
     last_refusals = {record.site: record for record in ordered_refusals}
@@ -76,4 +76,5 @@ def _get_update_state(context: LeaderContext, site: str) -> UpdateState | None:
         return UpdateState.ACCEPTED
     if upload := context.uploads.by_site.get(site):
         return upload.state
-    return UpdateState.REFUSED if context.state_store.refusals.round_counts[site] else None
+    is_refused = context.updates.count_refusals(site, context.state_store.round.number)
+    return UpdateState.REFUSED if is_refused else None

@@ -67,13 +67,9 @@ async def set_weight_capacity(context: LeaderContext, peer: Peer, request: Capac
 
 def _list_pending_sites(context: LeaderContext) -> set[str]:
     """Return the sites with an accepted, voided, persisted or uploading update."""
-    state_store = context.state_store
-    acceptances = filter(
-        state_store.is_acceptance_pending, state_store.acceptances.list_acceptances()
-    )
     return {
-        *state_store.round.envelopes,
-        *(acceptance.update.site for acceptance in acceptances),
+        *context.updates.members,
+        *(acceptance.update.site for acceptance in context.state_store.list_pending_acceptances()),
         *(update.site for update in context.persisted.list_updates()),
         *context.uploads.by_site,
     }

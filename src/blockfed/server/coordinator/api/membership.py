@@ -106,7 +106,7 @@ async def revoke_sites(context: LeaderContext, peer: Peer, request: SiteNames) -
         result = _describe_rebuild(context, names)
     for name in names:
         if upload := context.uploads.by_site.get(name):
-            context.uploads.remove_upload(upload)
+            context.updates.remove_upload(upload)
     context.publish_changes(names)
     context.scheduler_signal.notify()
     for _ in range(int(POLL_SECONDS / REVOCATION_POLL_SECONDS)):
@@ -219,7 +219,6 @@ def _check_capacity(context: LeaderContext, changed_sites: Sequence[SiteRecord])
 def _check_replacement(
     context: LeaderContext, old_site: SiteRecord | None, site: SiteRecord
 ) -> None:
-    open_round = context.state_store.round
     if site.credential_id in context.state_store.state.revoked_credentials:
         problem = "has a revoked credential"
     elif old_site is None:
@@ -228,7 +227,7 @@ def _check_replacement(
         problem = f"differs from site {old_site.name!r} only in letter case"
     elif old_site.state is SiteState.ENROLLED:
         problem = "is already enrolled; to give it a new key, revoke it first"
-    elif site.name in (open_round.sealed_updates or open_round.updates):
+    elif site.name in context.updates.members:
         detail = f"the open round still holds an update of the revoked site {site.name!r}"
         raise RequestError(ErrorCode.UNAVAILABLE, detail)
     else:

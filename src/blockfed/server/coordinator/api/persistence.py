@@ -13,7 +13,8 @@ from blockfed.server.coordinator.context import MIN_COMMAND_BYTES_PER_SECOND, Le
 from blockfed.server.coordinator.masking.masked_round import ensure_weight_capacity
 from blockfed.server.coordinator.persistence.copies import restore_copies
 from blockfed.server.coordinator.persistence.inventory import locate_chunks
-from blockfed.server.coordinator.persistence.persisted import PersistedUpdate, Transfer
+from blockfed.server.coordinator.persistence.persisted import Transfer
+from blockfed.server.coordinator.state.records import PersistedUpdate
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 

@@ -146,9 +146,10 @@ def get_overdue_seconds(context: LeaderContext) -> float | None:
 
 def count_updates(context: LeaderContext) -> dict[str, int]:
     """Return the number of the open round's updates in each state."""
-    counts = Counter(upload.state.value for upload in context.uploads.by_site.values())
-    counts[UpdateState.ACCEPTED] = len(context.state_store.round.updates)
-    counts[UpdateState.REFUSED] = context.state_store.refusals.round_counts.total()
+    counts = {state.value: len(group) for state, group in context.uploads.by_state.items() if group}
+    open_round, refusals = context.state_store.round, context.updates.refusals.values()
+    counts[UpdateState.ACCEPTED] = len(open_round.updates)
+    counts[UpdateState.REFUSED] = sum(r.round_number == open_round.number for r in refusals)
     return counts
 
 

@@ -21,7 +21,6 @@ from blockfed.server.coordinator.masking.masked_round import (
     find_envelope_faults,
 )
 from blockfed.server.coordinator.updates.admission import ABSENT_SITE_SECONDS
-from blockfed.server.coordinator.updates.update_order import has_earlier_update
 from blockfed.server.coordinator.updates.uploads import PendingUpload
 
 REPLACEMENT_TIMEOUT_SECONDS = 2
@@ -32,9 +31,8 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
     """Advance the update, and reply once its state leaves `wait_while` or the poll ends."""
     site = await context.get_enrolled_site(peer)
     if request.dropped_update_id:
-        context.dropped_update_ids[site.name] = request.dropped_update_id
-    if context.dropped_update_ids.get(site.name) == request.declaration.update_id:
-        del context.dropped_update_ids[site.name]  # the same content was submitted again
+        context.updates.get_update(site.name, request.dropped_update_id).is_withdrawn = True
+    context.updates.get_update(site.name, request.declaration.update_id).is_withdrawn = False
     if request.completion:
         context.observations.sites[site.name].telemetry = request.telemetry
     deadline = get_monotonic_time() + request.poll_seconds
@@ -79,7 +77,7 @@ async def advance_update(
     state_store, declaration = context.state_store, request.declaration
     fault, is_envelope_checked = request.fault, declaration.envelope is None
     while (status := await state_store.look_up_update(site.name, declaration)) is None:
-        state_store.refusals.check_limit(site.name)
+        state_store.check_refusal_limit(site.name)
         if context.masks and declaration.envelope and not state_store.weight_capacity.is_fixed:
             await ensure_weight_capacity(context)
             continue
@@ -88,26 +86,22 @@ async def advance_update(
             if upload and upload.declaration == declaration:
                 return _advance_upload(context, upload, request)
             if not _can_start_upload(context, site, declaration):
-                awaited_id, _ = context.awaited_updates.get(site.name, ("", 0))
+                return UpdateStatus(state=UpdateState.WAITING)
+            if awaited_id := state_store.find_predecessor(site.name, declaration):
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
             if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
                 return _advance_upload(context, _start_upload(context, site, declaration), request)
             faults = await find_envelope_faults(context, {site.name: declaration.envelope})
             fault, is_envelope_checked = faults.get(site.name), True
             continue
-        if upload := _find_upload(context, site.name, declaration.update_id):
+        if upload := context.updates.get_update(site.name, declaration.update_id).upload:
             if upload.completion:  # a refusal now would discard the whole fold
                 return UpdateStatus(state=UpdateState.COMPLETE)
-            context.uploads.remove_upload(upload)
+            context.updates.remove_upload(upload)
         await state_store.refuse_declaration(site, declaration, fault)
-    if upload := _find_upload(context, site.name, declaration.update_id):
-        context.uploads.remove_upload(upload)
+    if upload := context.updates.get_update(site.name, declaration.update_id).upload:
+        context.updates.remove_upload(upload)
     return status
-
-
-def _find_upload(context: LeaderContext, site: str, update_id: str) -> PendingUpload | None:
-    upload = context.uploads.by_site.get(site)
-    return upload if upload and upload.declaration.update_id == update_id else None
 
 
 def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Declaration) -> bool:
@@ -117,9 +111,7 @@ def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Dec
         return False
     if open_round.has_lost_updates and not open_round.has_sealed_update(site.name, declaration):
         return False
-    if site.name in open_round.updates:
-        return False
-    return not has_earlier_update(context, site, declaration)
+    return site.name not in open_round.updates
 
 
 def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool:
@@ -135,17 +127,18 @@ def _start_upload(
     # In the first round of a term, it may have waited under other leaders since its base.
     if (round_number := context.state_store.round.number) > context.first_round_number:
         upload.declared_staleness = round_number - 1 - declaration.base.number
-    context.uploads.add_upload(upload)
+    context.updates.start_upload(upload)
     context.admission_signal.notify()
     return upload
 
 
 def _is_confirmed(context: LeaderContext, site: str, declaration: Declaration) -> bool:
     """Return whether the site may have exited, because the update was accepted or persisted."""
+    persisted = context.updates.get_update(site, declaration.update_id).persisted
     return (
         context.state_store.find_acceptance(site, declaration) is not None
         or context.state_store.round.has_sealed_update(site, declaration)
-        or any(u.declaration == declaration for u in context.persisted.list_site_updates(site))
+        or (persisted is not None and persisted.declaration == declaration)
     )
 
 
@@ -162,7 +155,7 @@ def _advance_upload(
     completion = request.completion
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
         context.completion_limiter.acquire_units(upload.site)
-        upload.completion, upload.completed_at = completion, now
+        context.updates.complete_upload(upload, completion, now)
         context.scheduler_signal.notify()
     if upload.completion:
         return UpdateStatus(state=UpdateState.COMPLETE)

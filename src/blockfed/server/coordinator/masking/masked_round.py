@@ -76,11 +76,12 @@ async def _find_withholding_sites(
     if not list_withheld_blocks(open_round.parent.ledger):
         return {}
     limits, settings = await masks.fetch_limits(), state_store.state.settings
+    voided_sites = {acceptance.update.site for acceptance in state_store.list_pending_acceptances()}
     return {
         site: fault
         for site, envelope in envelopes.items()
         if site not in invalid_sites
-        and not state_store.list_pending_acceptances(site)
+        and site not in voided_sites
         and site not in open_round.updates
         and (fault := describe_withholding(open_round, settings, limits, envelope.header))
     }
@@ -91,8 +92,9 @@ async def record_seal(
 ) -> None:
     """Fix the round's members in etcd, unless one is refused or `is_still_valid` abandons it."""
     context.set_activity("the mask service to check the round's envelopes")
+    envelopes = {site: member.envelope for site, member in context.updates.members.items()}
     # After the seal, a member that has left the service's roster would hold all of its blocks.
-    if faults := await find_envelope_faults(context, sealed.round.envelopes):
+    if faults := await find_envelope_faults(context, envelopes):
         await discard_accumulators(
             context, faults, f"the mask service refuses {format_names(faults)}"
         )
@@ -111,10 +113,10 @@ async def release_mask_sums(
     Every leader sends the same request. A later change of settings or sites can only hold blocks.
     """
     open_round = context.state_store.round
-    members = open_round.sealed_updates
+    members = context.updates.members
 
     def list_blocks(sites: Iterable[str]) -> list[str]:
-        return [block for site in sites for block in members[site].example_counts]
+        return [block for site in sites for block in members[site].update.example_counts]
 
     sealed = _restrict_to_sealed_sections(sealed)
     revoked_sites = members.keys() - context.state_store.sites.keys()
@@ -126,7 +128,7 @@ async def release_mask_sums(
     context.set_activity("the mask service to seal the round")
     request = SealRequest(
         round_number=open_round.number,
-        envelopes=tuple(open_round.envelopes.values()),
+        envelopes=tuple(member.envelope for member in members.values() if member.envelope),
         sections=open_round.sealed_sections,
     )
     withheld = set(_list_sections(sealed)).difference(await _send_seal(masks, request))
@@ -142,7 +144,7 @@ async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
             open_round, sent_digests = context.state_store.round, set()
         uploads = context.uploads.by_upload_id.values()
         expected = [u.declaration.envelope for u in uploads if u.completion]
-        expected += open_round.envelopes.values()
+        expected += (member.envelope for member in context.updates.members.values())
         envelopes = {e.digest: e for e in expected if e and e.digest not in sent_digests}
         if not envelopes or open_round.is_sealed:
             continue

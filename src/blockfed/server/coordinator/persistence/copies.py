@@ -16,7 +16,7 @@ from blockfed.server.coordinator.persistence.inventory import (
     locate_chunks,
     send_extensions,
 )
-from blockfed.server.coordinator.persistence.persisted import PersistedUpdate
+from blockfed.server.coordinator.state.records import PersistedUpdate
 
 CHECK_INTERVAL_SECONDS = 0.5
 RETRY_SECONDS = 10

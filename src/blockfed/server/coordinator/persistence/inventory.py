@@ -21,7 +21,7 @@ from blockfed.server.coordinator.context import (
     Assignment,
     LeaderContext,
 )
-from blockfed.server.coordinator.persistence.persisted import PersistedUpdate
+from blockfed.server.coordinator.state.records import PersistedUpdate
 from blockfed.server.coordinator.workers.pool import WorkerEntry
 
 Inventory = dict[WorkerInfo, frozenset[int]]  # the chunks that each worker can read

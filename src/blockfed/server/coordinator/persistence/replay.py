@@ -22,8 +22,7 @@ from blockfed.server.coordinator.persistence.inventory import (
     build_sources,
     locate_chunks,
 )
-from blockfed.server.coordinator.persistence.persisted import PersistedUpdate
-from blockfed.server.coordinator.updates.update_order import has_earlier_update
+from blockfed.server.coordinator.state.records import PersistedUpdate
 from blockfed.server.coordinator.workers.assignment import VOID_DELAY_SECONDS
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
@@ -109,7 +108,7 @@ def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
         and site.credential_id == update.credential_id
         and update.site not in context.state_store.round.updates
         and context.assignment is not None
-        and not has_earlier_update(context, site, update.declaration)
+        and not context.state_store.find_predecessor(site.name, update.declaration)
     )
 
 

@@ -35,7 +35,7 @@ async def finalize_round(
     step_encoding = context.state_store.encodings.step_encoding
     sequence_id, unmasking = context.issue_sequence_id(), None
     if sealed.round.is_sealed and (config := context.federation.secure_aggregation):
-        capacity = next(iter(sealed.round.envelopes.values())).header.weight_capacity
+        capacity = next(iter(context.updates.members.values())).weight_capacity or 0
         scales = compute_scales(config, capacity)
         unmasking = Unmasking(round_number=sealed.round.number, scales=scales)
     context.set_activity("the workers to compute the new version")

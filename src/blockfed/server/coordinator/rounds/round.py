@@ -18,7 +18,7 @@ from blockfed.model.record import Digest
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.masks import Envelope, SectionId
+from blockfed.protocol.masks import SectionId
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import (
     MAX_EXAMPLE_COUNT,
@@ -29,9 +29,11 @@ from blockfed.protocol.sites import (
 )
 from blockfed.protocol.workers import LastBatchIds
 from blockfed.server.coordinator.rounds.metrics import average_training_metrics
+from blockfed.server.coordinator.state.acceptances import Acceptance
 from blockfed.server.coordinator.state.records import BatchRecord, ClusterState
 from blockfed.server.coordinator.updates.encodings import check_upload_encoding
 from blockfed.server.coordinator.updates.guard import OutlierFilter
+from blockfed.server.coordinator.updates.lifecycle import Event, UpdateTable
 
 Norms = Mapping[str, float]  # by block
 
@@ -41,21 +43,20 @@ logger = logging.getLogger(__name__)
 class OpenRound:
     """The round that builds on `parent`. Its content is exactly its recorded batches."""
 
-    def __init__(self, layout: Layout, parent: VersionRecord) -> None:
+    def __init__(
+        self, layout: Layout, parent: VersionRecord, table: UpdateTable | None = None
+    ) -> None:
         self.layout = layout
         self.parent = parent
         self.number = parent.manifest.number + 1
         self.batch_count = 0
-        self.updates: dict[str, AcceptedUpdate] = {}  # by site
+        self.table = table or UpdateTable()  # it outlives the round
+        self.updates = self.table.folded
         self.refused_updates: dict[str, AcceptedUpdate] = {}  # each site's last one
-        self.checksums: dict[str, int] = {}  # of `updates`, unless accepted below feature level 3
         self.last_batch_ids: LastBatchIds = {}
         self.contributor_counts: Counter[str] = Counter()
         self.guard = OutlierFilter(layout, parent.ledger)
         self._metric_bytes = 0
-        # With secure aggregation. After the seal, `updates` has the members that are folded.
-        self.envelopes: dict[str, Envelope] = {}  # by site
-        self.sealed_updates: dict[str, AcceptedUpdate] = {}
         self.sealed_sections: tuple[SectionId, ...] = ()
 
     @property
@@ -65,18 +66,16 @@ class OpenRound:
 
     @property
     def has_lost_updates(self) -> bool:
-        return len(self.updates) < len(self.sealed_updates)
+        return len(self.updates) < len(self.table.members)
 
     def has_sealed_update(self, site: str, declaration: Declaration) -> bool:
         """Return whether `declaration` is a member's. No rule refuses it after the seal."""
-        update = self.sealed_updates.get(site)
+        member = self.table.members.get(site) if self.is_sealed else None
         return (
-            update is not None
-            and declaration.update_id == update.update_id
-            and declaration.envelope == self.envelopes[site]
-            and declaration.encoding == update.encoding
-            and declaration.example_counts == update.example_counts
-            and declaration.buffer_only_blocks == update.buffer_only_blocks
+            member is not None
+            and member.matches_declaration(declaration)
+            and declaration.envelope == member.envelope
+            and declaration.encoding == member.update.encoding
         )
 
     def compute_age(self, base_number: int) -> int:
@@ -88,29 +87,39 @@ class OpenRound:
         """Return False if the update must wait for the next round."""
         return not self.is_sealed or self.has_sealed_update(site, declaration)
 
-    def append_batch(self, batch: BatchRecord) -> None:
+    def append_batch(self, batch: BatchRecord, sites: Mapping[str, SiteRecord]) -> None:
         self.batch_count += 1
-        self.checksums.update(batch.checksums)
-        self.envelopes.update(batch.envelopes)
         if batch.sealed_sections:
-            self.sealed_updates, self.sealed_sections = dict(self.updates), batch.sealed_sections
+            self.sealed_sections = batch.sealed_sections
+            self.table.apply_round_event(Event.SEAL)
         if batch.discards_accumulators:
-            self.updates, self.last_batch_ids = {}, {}
+            self.last_batch_ids = {}
+            self.table.apply_round_event(Event.VOID)
+            if not self.is_sealed:
+                self.contributor_counts, self.refused_updates, self._metric_bytes = Counter(), {}, 0
         for update in batch.updates:
-            self.updates[update.site] = update
-            self.last_batch_ids = self.last_batch_ids | dict.fromkeys(
-                update.example_counts, batch.batch_id
+            site, envelope = sites.get(update.site), batch.envelopes.get(update.site)
+            current_id = site.credential_id if site else ""
+            acceptance = Acceptance(
+                update=update,
+                credential_id=batch.credential_ids.get(update.site, current_id),
+                round_number=self.number,
+                weight_capacity=envelope.header.weight_capacity if envelope else None,
+                checksum=batch.checksums.get(update.site),
+                envelope=envelope,
             )
-            if self.is_sealed:
-                continue
-            self.contributor_counts.update(update.example_counts.keys())
-            self._metric_bytes += len(to_json(update.metrics))
+            self.table.accept_update(acceptance)
+            if not self.is_sealed:
+                self.contributor_counts.update(update.example_counts.keys())
+                self._metric_bytes += len(to_json(update.metrics))
+        blocks = (block for update in batch.updates for block in update.example_counts)
+        self.last_batch_ids = self.last_batch_ids | dict.fromkeys(blocks, batch.batch_id)
         self.refused_updates.update((update.site, update) for update in batch.refused_updates)
 
     def copy_content(self) -> Self:
         """Return a copy whose updates later batches do not change."""
         result = copy.copy(self)
-        result.updates = dict(self.sealed_updates or self.updates)
+        result.updates = {site: member.update for site, member in self.table.members.items()}
         result.refused_updates = dict(self.refused_updates)
         result.contributor_counts = self.contributor_counts.copy()
         return result

@@ -36,7 +36,6 @@ from blockfed.server.coordinator.updates.admission import find_expired_uploads
 from blockfed.server.coordinator.updates.batch import run_batch
 from blockfed.server.coordinator.updates.compaction import run_compactions
 from blockfed.server.coordinator.updates.prepare import resume_uploads
-from blockfed.server.coordinator.updates.update_order import remove_overtaking_uploads
 from blockfed.server.coordinator.updates.uploads import PendingUpload, claim_uploads, select_batch
 from blockfed.server.coordinator.workers.assignment import assign_chunks
 from blockfed.server.metadata.leadership import LeadershipLostError
@@ -98,7 +97,9 @@ class RoundScheduler:
             lambda: all(member.report for member in context.pool.members.values()),
             2 * context.federation.cluster.worker_timeout_seconds,
         )
-        remove_overtaking_uploads(context)
+        for upload in list(context.uploads.by_site.values()):  # its grant may have been withdrawn
+            if context.state_store.find_predecessor(upload.site, upload.declaration):
+                context.updates.remove_upload(upload)
         context.end_recovery()
 
     async def _run_step(self) -> None:
@@ -162,7 +163,7 @@ class RoundScheduler:
         context, open_round = self._context, self._context.state_store.round
         for upload in list(context.uploads.by_site.values()) if open_round.has_lost_updates else ():
             if not open_round.has_sealed_update(upload.site, upload.declaration):
-                context.uploads.remove_upload(upload)
+                context.updates.remove_upload(upload)
                 context.publish_changes([upload.site])
 
     async def _run_batch(self, assignment: Assignment, batch: list[PendingUpload]) -> None:
@@ -248,7 +249,8 @@ class RoundScheduler:
             and 0 < len(state_store.training_sites) <= len(accepted_sites)
             and accepted_sites.keys() >= state_store.training_sites
         )
-        if members := state_store.round.sealed_updates:  # no other site can be accepted
+        if state_store.round.is_sealed:  # no other site can be accepted
+            members = state_store.updates.members
             self._context.schedule.restrict_extension(members.keys() & state_store.sites.keys())
             duration_seconds = state_store.state.settings.rounds.duration_seconds
             self._context.schedule.limit_duration(duration_seconds)
@@ -266,7 +268,7 @@ class RoundScheduler:
         open_round, sites = self._context.state_store.round, self._context.state_store.sites
         if not open_round.has_lost_updates:
             return []
-        members = open_round.sealed_updates
+        members = {site: member.update for site, member in open_round.table.members.items()}
         revoked_sites = members.keys() - sites.keys()
         held_blocks = {block for site in revoked_sites for block in members[site].example_counts}
         return [
@@ -280,11 +282,11 @@ class RoundScheduler:
         context, open_round = self._context, self._context.state_store.round
         timeout = context.federation.cluster.upload_stall_seconds
         for site in self._list_missing_members():
-            declarations = [u.declaration for u in context.persisted.list_site_updates(site)]
-            if (upload := context.uploads.by_site.get(site)) and now - upload.active_at < timeout:
-                declarations.append(upload.declaration)
-            if any(open_round.has_sealed_update(site, d) for d in declarations):
-                return True
+            update = context.updates.get_member(site)
+            is_active = update.upload and now - update.upload.active_at < timeout
+            for source in (update.persisted, update.upload if is_active else None):
+                if source and open_round.has_sealed_update(site, source.declaration):
+                    return True
         return False
 
     async def _ensure_assignment(self) -> Assignment | None:
@@ -362,8 +364,7 @@ class RoundScheduler:
                 site=upload.site,
                 declaration=upload.declaration,
             )
-            upload.set_grant(sign_grant(claims, state.grant_key), now, is_resumed=False)
-            context.uploads.add_upload(upload)
+            context.updates.grant_upload(upload, sign_grant(claims, state.grant_key), now)
             context.site_signals[upload.site].notify()
         stall_seconds = context.federation.cluster.upload_stall_seconds
         # Uploads that were admitted to a disk that has since failed can fill the memory and stall.
@@ -372,5 +373,5 @@ class RoundScheduler:
         expired += assignment.admission.find_excess_uploads(uploads, now, use_disks=use_disks)
         if expired:
             for upload in expired:
-                context.uploads.remove_upload(upload)
+                context.updates.remove_upload(upload)
             context.publish_changes(upload.site for upload in expired)

@@ -17,20 +17,15 @@ async def discard_accumulators(
     context: LeaderContext, refusals_by_site: Mapping[str, Refusal], cause: str
 ) -> None:
     """Refuse the sites in `refusals_by_site`, and have every other accepted site resend."""
-    if sites := list(context.state_store.round.updates):
-        logger.warning("voiding round %d: %s", context.state_store.round.number, cause)
-        if members := context.state_store.round.sealed_updates:
-            assert not refusals_by_site, "the members of a sealed round are final"
-            sequence_id = context.issue_sequence_id()
-            record = BatchRecord(batch_id=sequence_id, updates=(), discards_accumulators=True)
-            await context.state_store.record_batch(record, {}, lambda: True)
-        else:
-            await context.state_store.discard_accumulators(refusals_by_site)
+    state_store = context.state_store
+    if updates := dict(state_store.round.updates):
+        logger.warning("voiding round %d: %s", state_store.round.number, cause)
+        void = BatchRecord(batch_id=context.issue_sequence_id(), discards_accumulators=True)
+        refusals = {(site, updates[site].update_id): r for site, r in refusals_by_site.items()}
+        await state_store.record_batch(void, refusals, lambda: True)
         context.schedule.restart_extension()
-        context.schedule.extend_for_sites(
-            members or context.state_store.state.voided_sites, get_monotonic_time()
-        )
-        context.publish_changes(sites)
+        context.schedule.extend_for_sites(state_store.list_voided_sites(), get_monotonic_time())
+        context.publish_changes(updates)
 
 
 async def refuse_revoked_sites(context: LeaderContext) -> None:

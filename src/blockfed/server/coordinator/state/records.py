@@ -9,6 +9,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, Record
@@ -17,7 +18,7 @@ from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
-from blockfed.protocol.sites import Refusal, SequenceId
+from blockfed.protocol.sites import Declaration, Refusal, SequenceId
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
 from blockfed.server.coordinator.rounds.schedule import MIN_ROUND_FRACTION
 
@@ -44,16 +45,16 @@ CAPACITY_COMMAND = "round set-capacity"
 
 class BatchRecord(Record):
     batch_id: SequenceId
-    updates: tuple[AcceptedUpdate, ...]
+    updates: tuple[AcceptedUpdate, ...] = ()
     refused_norms: dict[str, dict[str, float]] = {}  # unused; releases up to 0.3.1 stored it
     # Those with valid values, which are samples for the guard. From feature level 4.
     refused_updates: Annotated[tuple[AcceptedUpdate, ...], OMIT_IF_EMPTY] = ()
     checksums: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # by site; from feature level 3
-    # With secure aggregation. A record with either of the last two fields has no updates.
+    credential_ids: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}  # by site; from feature level 4
     envelopes: Annotated[dict[str, Envelope], OMIT_IF_EMPTY] = {}  # by site
-    # Makes the earlier batches' updates the round's final members. Later ones only resend them.
+    # A record with one of these fields has no updates: it seals or voids the earlier ones.
     sealed_sections: Annotated[tuple[SectionId, ...], OMIT_IF_EMPTY] = ()
-    discards_accumulators: Annotated[bool, OMIT_IF_EMPTY] = False  # of a sealed round
+    discards_accumulators: Annotated[bool, OMIT_IF_EMPTY] = False
 
 
 class RefusalRecord(Record):
@@ -66,6 +67,23 @@ class RefusalRecord(Record):
     @property
     def key(self) -> str:
         return f"{REFUSAL_PREFIX}{self.site}/{self.update_id}"
+
+
+class PersistedUpdate(Record):
+    site: str
+    credential_id: str  # a site that is enrolled again does not inherit the update
+    declaration: Declaration
+    persisted_id: SequenceId  # names the workers' files
+    checksum: int | None = None  # None: the site is still sending
+
+    @property
+    def key(self) -> str:
+        return f"{PERSISTED_PREFIX}{self.site}/{self.declaration.update_id}"
+
+    def list_chunk_indexes(self, layout: Layout) -> list[int]:
+        declaration = self.declaration
+        blocks, buffer_only_blocks = declaration.example_counts, declaration.buffer_only_blocks
+        return [chunk.index for chunk in layout.get_trainable_chunks(blocks, buffer_only_blocks)]
 
 
 class Lease(Record):
@@ -92,7 +110,7 @@ class ClusterState(_StateHeader):
     lost_versions: tuple[tuple[int, int], ...] = ()  # first and last numbers that may be lost
     # From feature level 4: `accept-loss` alone set `lost_versions`, without an earlier restore.
     has_only_accepted_losses: Annotated[bool, OMIT_IF_EMPTY] = False
-    voided_sites: tuple[str, ...] = ()  # accepted in the open round before it was voided
+    voided_sites: tuple[str, ...] = ()  # below feature level 4; only release 0.3.1 reads it
     revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys
     # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
     key_replacements: dict[str, tuple[str, int]] = {}

@@ -2,17 +2,28 @@
 
 import asyncio
 import functools
+import logging
 import time
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Mapping, Sequence
+from collections.abc import (
+    Awaitable,
+    Callable,
+    Collection,
+    Coroutine,
+    Iterable,
+    Iterator,
+    Mapping,
+    Sequence,
+)
 from dataclasses import replace
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from blockfed.concurrency import run_to_completion
-from blockfed.model.config import EncodingSettings, SecureAggregationConfig
+from blockfed.model.config import MAX_STALENESS_LIMIT, EncodingSettings, SecureAggregationConfig
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
+from blockfed.model.record import Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import MaskLimits
@@ -22,28 +33,38 @@ from blockfed.server.coordinator.masking.envelopes import check_masking
 from blockfed.server.coordinator.masking.weight_capacity import WeightCapacity
 from blockfed.server.coordinator.rounds.round import OpenRound
 from blockfed.server.coordinator.state import records as keys
-from blockfed.server.coordinator.state.acceptances import Acceptance, AcceptanceTable
+from blockfed.server.coordinator.state.acceptances import Acceptance
 from blockfed.server.coordinator.state.audit import list_new_actions
 from blockfed.server.coordinator.state.evaluations import EvaluationHistory
 from blockfed.server.coordinator.state.history import VersionHistory, find_outcome
 from blockfed.server.coordinator.state.lease_timer import LeaseTimer
 from blockfed.server.coordinator.state.multipliers import MultiplierHistory
-from blockfed.server.coordinator.state.records import BatchRecord, ClusterState, RefusalRecord
-from blockfed.server.coordinator.state.refusals import RefusalTable
+from blockfed.server.coordinator.state.records import (
+    BatchRecord,
+    ClusterState,
+    PersistedUpdate,
+    RefusalRecord,
+)
 from blockfed.server.coordinator.updates.encodings import check_upload_encoding
+from blockfed.server.coordinator.updates.lifecycle import FOLDED_STATES, SEALED_STATES, Event
 from blockfed.server.coordinator.updates.uploads import MAX_BATCH_UPDATES
 from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, Transaction
 
-# An etcd transaction holds at most 128 operations and 1.5 MiB.
-MAX_REFUSALS_PER_TRANSACTION = 100
-# A new leader extends the deadline only for the voided sites that fit in a state of this size.
+MAX_VALUE_BYTES = 1400 << 10  # of an etcd transaction, which holds 128 operations and 1.5 MiB
+# For each site, because a refusal is stored for MAX_STALENESS_LIMIT rounds.
+MAX_REFUSALS_PER_ROUND = 256
+STORED_REFUSAL_THRESHOLD = 1024
+MAX_REFUSALS_PER_ROUND_ABOVE_THRESHOLD = 2
+# A leader of release 0.3.1 awaits only the voided sites that fit in a state of this size.
 MAX_VOIDED_STATE_BYTES = 1200 << 10
 VOIDED_SITE_BYTES = 67  # the longest name, in a JSON list
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
+
+logger = logging.getLogger(__name__)
 
 
 def serialize_calls(
@@ -108,8 +129,8 @@ class StateStore:
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placement: Placement | None = None
         self.weight_capacity = WeightCapacity()
-        self.refusals = RefusalTable()
-        self.acceptances = AcceptanceTable(leadership)
+        self.updates = open_round.table
+        self._stored_acceptances: dict[str, Acceptance] = {}  # by key
         self._multipliers: dict[str, MultiplierHistory] = {}  # by site, with secure aggregation
         self.actions: list[Action] = []  # those that no committed ledger holds yet
         self.evaluations: list[EvaluationReport] = []  # likewise
@@ -130,17 +151,10 @@ class StateStore:
         await history.load_chain(state.latest)
         latest = await history.read_record(state.latest)
         open_round = OpenRound(layout.select_extensions(latest.manifest.extensions), latest)
-        for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
-            open_round.append_batch(BatchRecord.decode(value))
-            await asyncio.sleep(0)  # a large round takes longer than the leader timeout
         state_store = cls(leadership, history, state, open_round, secure_aggregation)
         site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
         state_store._index_sites([SiteRecord.decode(value) for value in site_values])
-        refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
-        state_store.refusals.add_records(
-            map(RefusalRecord.decode, refusal_values), open_round.number
-        )
-        state_store.acceptances.load_values(await store.get_prefix(keys.ACCEPTANCE_PREFIX))
+        await state_store._load_updates(store)
         if secure_aggregation:
             await state_store._load_weight_capacity(store)
         state_store._multipliers = {
@@ -177,12 +191,10 @@ class StateStore:
                 return UpdateStatus(state=UpdateState.COMMITTED, outcome=outcome)
             if self.round is open_round:
                 break
-        if record := self.refusals.records.get((site, declaration.update_id)):
+        update = self.updates.get_update(site, declaration.update_id)
+        if record := self.updates.refusals.get(update):
             return UpdateStatus(state=UpdateState.REFUSED, refusal=record.refusal)
-        accepted = open_round.updates.get(site)
-        if accepted and accepted.update_id == declaration.update_id:
-            return UpdateStatus(state=UpdateState.ACCEPTED)
-        return None
+        return UpdateStatus(state=UpdateState.ACCEPTED) if update.state in FOLDED_STATES else None
 
     def check_declaration(self, site: SiteRecord, declaration: Declaration) -> Refusal | None:
         if self.round.has_sealed_update(site.name, declaration):
@@ -202,16 +214,47 @@ class StateStore:
 
     def find_acceptance(self, site: str, declaration: Declaration) -> Acceptance | None:
         """Return the acceptance of a voided update that can still count."""
-        for acceptance in self.list_pending_acceptances(site):
-            if acceptance.matches_declaration(declaration) and (
-                declaration.base.digest == self.history.get_digest(declaration.base.number)
-            ):
-                return acceptance
-        return None
+        acceptance = self.updates.voided.get(self.updates.get_update(site, declaration.update_id))
+        is_match = (
+            acceptance
+            and self.is_acceptance_pending(acceptance)
+            and acceptance.matches_declaration(declaration)
+            and declaration.base.digest == self.history.get_digest(declaration.base.number)
+        )
+        return acceptance if is_match else None
 
-    def list_pending_acceptances(self, site: str) -> list[Acceptance]:
-        acceptances = self.acceptances.list_site_acceptances(site)
-        return list(filter(self.is_acceptance_pending, acceptances))
+    def find_predecessor(self, site: str, declaration: Declaration) -> str | None:
+        """Return the ID of the update for which `declaration` must wait.
+
+        No server can tell a lost update from one on a machine that will return, so the wait lasts
+        until that update is final or stale, or its site withdraws it.
+        """
+        if (update := self.updates.find_predecessor(site, declaration, self._can_count)) is None:
+            return None
+        if update.awaited_round_number not in (None, self.round.number):
+            message = "site %s waits until its update %s is resent or stale"
+            logger.warning(message, site, update.update_id)
+        update.awaited_round_number = self.round.number
+        return update.update_id
+
+    def list_pending_acceptances(self) -> list[Acceptance]:
+        return list(filter(self.is_acceptance_pending, self.updates.voided.values()))
+
+    def list_voided_sites(self) -> list[str]:
+        """Return the sites that the open round has accepted, and that must resend."""
+        acceptances = self.list_pending_acceptances() if not self.round.is_sealed else []
+        sites = [a.update.site for a in acceptances if self._is_from_open_round(a)]
+        return sorted({*sites, *self.updates.members} - self.updates.folded.keys())
+
+    def check_refusal_limit(self, site: str) -> None:
+        """Raise `rate_limited` if `site` may have no further refusal in the open round."""
+        count = self.updates.count_refusals(site, self.round.number)
+        if count >= MAX_REFUSALS_PER_ROUND or (
+            count >= MAX_REFUSALS_PER_ROUND_ABOVE_THRESHOLD
+            and self.updates.count_refusals(site) >= STORED_REFUSAL_THRESHOLD
+        ):
+            detail = f"site {site!r} had {count} refusals in this round"
+            raise RequestError(ErrorCode.RATE_LIMITED, detail)
 
     def is_acceptance_pending(self, acceptance: Acceptance) -> bool:
         """Return whether the update can still count. Only a later round can find it stale."""
@@ -220,11 +263,10 @@ class StateStore:
         return (
             site is not None
             and site.credential_id == acceptance.credential_id
-            and (update.site, update.update_id) not in self.refusals.records
             and base_number >= self.state.min_base_version
             and base_number > open_round.parent.ledger.last_counted_bases.get(update.site, -1)
             and (
-                open_round.compute_age(acceptance.round_number - 1) == 0
+                self._is_from_open_round(acceptance)
                 or open_round.compute_age(base_number) <= self.state.settings.rounds.max_staleness
             )
         )
@@ -234,17 +276,16 @@ class StateStore:
         self, site: SiteRecord, declaration: Declaration, fault: Refusal | None
     ) -> None:
         """Make the declaration's refusal final, unless it has a state or no longer has a fault."""
-        member = self.round.sealed_updates.get(site.name)
-        if member and member.update_id == declaration.update_id:
+        if self.updates.get_update(site.name, declaration.update_id).state in SEALED_STATES:
             detail = f"round {self.round.number} has sealed this update, and decides its outcome"
             raise RequestError(ErrorCode.UNAVAILABLE, detail)
         if await self.look_up_update(site.name, declaration) is None and (
             refusal := select_refusal([fault, self.check_declaration(site, declaration)])
         ):
-            self.refusals.check_limit(site.name)
+            self.check_refusal_limit(site.name)
             records = self._build_refusals({(site.name, declaration.update_id): refusal})
-            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(records)))
-            self.refusals.add_records(records, self.round.number)
+            await self._write_records(records)
+            self.updates.refuse_updates(records.values())
 
     @serialize_calls
     async def record_batch(
@@ -257,37 +298,31 @@ class StateStore:
         if not is_still_valid():
             return False
         records = self._build_refusals(refusals)
-        key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
-        stored = batch if self.state.feature_level >= 4 else batch.replace(refused_updates=())
-        await self._leadership.write_transaction(
-            Transaction(puts={key: stored.encode()} | _encode_refusals(records))
-        )
-        self.round.append_batch(batch)
-        self.refusals.add_records(records, self.round.number)
+        is_level_3 = self.state.feature_level < 4
+        if is_level_3 and batch.discards_accumulators and not self.round.is_sealed:
+            # Release 0.3.1 reads such a record only after a seal, so end the log as a commit does.
+            state = await self._carry_acceptances(self.state, self.updates.members.values())
+            await self._write_records({keys.STATE_KEY: state} | records, [keys.BATCH_PREFIX])
+            self.round.append_batch(batch, self.sites)
+            self.state, self.round.batch_count = state, 0
+        else:
+            key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
+            stored = batch.replace(refused_updates=(), credential_ids={}) if is_level_3 else batch
+            await self._write_records({key: stored} | records)
+            self.round.append_batch(batch, self.sites)
+        self.updates.refuse_updates(records.values())
         return True
 
-    @serialize_calls
-    async def discard_accumulators(self, refusals_by_site: Mapping[str, Refusal]) -> None:
-        """Drop every batch. The given accepted sites are refused, and the others must resend."""
-        updates = self.round.updates
-        records = self._build_refusals(
-            {(site, updates[site].update_id): refusal for site, refusal in refusals_by_site.items()}
-        )
-        await self._save_acceptances(site for site in updates if site not in refusals_by_site)
-        voided_sites = {*self.state.voided_sites, *updates} - refusals_by_site.keys()
-        state = _set_voided_sites(self.state, voided_sites)
-        first_part, *other_parts = _split_refusals(records) or [[]]
-        await self._leadership.write_transaction(
-            Transaction(
-                puts={keys.STATE_KEY: state.encode()} | _encode_refusals(first_part),
-                deleted_prefixes=[keys.BATCH_PREFIX],
-            )
-        )
-        for part in other_parts:  # if the term ends here, these sites resend and are judged again
-            await self._leadership.write_transaction(Transaction(puts=_encode_refusals(part)))
-        self.state = state
-        self.round = OpenRound(self.round.layout, self.round.parent)
-        self.refusals.add_records(records, self.round.number)
+    async def write_persisted_updates(
+        self, updates: Collection[PersistedUpdate], removed_keys: Sequence[str]
+    ) -> None:
+        """The caller serializes these writes, on which no decision under the lock depends."""
+        await self._write_records({update.key: update for update in updates})
+        await self._delete_keys(removed_keys)
+        for update in updates:
+            self.updates.set_persisted(update, is_stored=True)
+        for update in filter(None, map(self.updates.persisted.get, removed_keys)):
+            self.updates.set_persisted(update, is_stored=False)
 
     @serialize_calls
     async def commit_version(
@@ -303,16 +338,14 @@ class StateStore:
         """
         if not is_still_valid():
             return False
-        await self._prune_refusals()
-        await self.acceptances.prune_acceptances(self.is_acceptance_pending)
+        await self._expire_records()
         state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
         live_leases = self.lease_timer.list_live_leases(state)
         state = change_state(
             state.apply_commit(record.id, record.manifest, time.time(), live_leases)
         )
-        if record.manifest.new_extension:  # the next round waits for this one's updates
-            await self._save_acceptances(self.round.updates)
-            state = _set_voided_sites(state, {*self.state.voided_sites, *self.round.updates})
+        voided_members = self.updates.members.values() if record.manifest.new_extension else None
+        state = await self._carry_acceptances(state, voided_members)
         transaction = Transaction(
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
@@ -330,7 +363,6 @@ class StateStore:
         self._open_round(record)
         self.actions = list_new_actions(record.ledger, self.actions)
         self.evaluations = record.ledger.evaluations.list_new_reports(self.evaluations)
-        self.refusals.round_counts.clear()
         return True
 
     @serialize_calls
@@ -427,37 +459,73 @@ class StateStore:
         await self._leadership.write_transaction(Transaction(puts=puts))
         self.evaluations += reports
 
-    async def _save_acceptances(self, sites: Iterable[str]) -> None:
-        open_round, acceptances = self.round, list[Acceptance]()
-        needs_mask = self.state.feature_level < 4
-        for site in sites:
-            update = open_round.updates[site]
-            acceptance = Acceptance(
-                update=update,
-                credential_id=self.sites[site].credential_id if site in self.sites else "",
-                round_number=open_round.number,
-                weight_capacity=self.weight_capacity.value,
-                checksum=open_round.checksums.get(site),
-                unsettled_mask="0" * len(update.example_counts) if needs_mask else "",
-            )
-            acceptances.append(acceptance)
-            if len(acceptances) % MAX_BATCH_UPDATES == 0:
-                await asyncio.sleep(0)  # a large round takes longer than the leader timeout
-        await self.acceptances.save_acceptances(acceptances, self.state.feature_level)
+    async def _load_updates(self, store: MetadataStore) -> None:
+        """Repeat the events that etcd has recorded, in their order."""
+        for key, value in (await store.get_prefix(keys.ACCEPTANCE_PREFIX)).items():
+            record = self._stored_acceptances[key] = Acceptance.decode(value)
+            update = self.updates.get_update(record.update.site, record.update.update_id)
+            self.updates.apply_event(update, Event.RESTORE, record)
+        for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
+            self.round.append_batch(BatchRecord.decode(value), self.sites)
+            await asyncio.sleep(0)  # a large round takes longer than the leader timeout
+        refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
+        self.updates.refuse_updates(map(RefusalRecord.decode, refusal_values))
+        for value in (await store.get_prefix(keys.PERSISTED_PREFIX)).values():
+            self.updates.set_persisted(PersistedUpdate.decode(value), is_stored=True)
+
+    def _is_from_open_round(self, acceptance: Acceptance) -> bool:
+        return self.round.compute_age(acceptance.round_number - 1) == 0
+
+    def _can_count(self, record: Acceptance | PersistedUpdate) -> bool:
+        if isinstance(record, Acceptance):
+            return self.is_acceptance_pending(record)
+        site = self.sites.get(record.site)
+        return (
+            site is not None
+            and site.credential_id == record.credential_id
+            and self.check_declaration(site, record.declaration) is None
+        )
+
+    async def _carry_acceptances(
+        self, state: ClusterState, voided_members: Iterable[Acceptance] | None
+    ) -> ClusterState:
+        """Give each voided update its own key, before the write of `state` deletes the batches."""
+        is_level_3 = state.feature_level < 4  # release 0.3.1 reads one key for each site
+        acceptances, changed = {}, {}
+        for record in (*self.list_pending_acceptances(), *(voided_members or ())):
+            suffix = "" if is_level_3 else f"/{record.update.base_version}"
+            acceptances[keys.ACCEPTANCE_PREFIX + record.update.site + suffix] = record
+        for key, record in acceptances.items():
+            if self._stored_acceptances.get(key) is not record:
+                mask = "0" * len(record.update.example_counts) * is_level_3
+                changed[key] = record.replace(unsettled_mask=mask)
+        await self._write_records(changed)
+        await self._delete_keys([key for key in self._stored_acceptances if key not in acceptances])
+        self._stored_acceptances = acceptances
+        if not is_level_3 or voided_members is None:
+            return state
+        return _set_voided_sites(state, {*self.list_voided_sites(), *self.updates.members})
+
+    async def _write_records(
+        self, records: Mapping[str, Record], deleted_prefixes: Sequence[str] = ()
+    ) -> None:
+        """Write `records` by key, in order. The first transaction has `deleted_prefixes`."""
+        for puts in _split_records(records):
+            transaction = Transaction(puts=puts, deleted_prefixes=deleted_prefixes)
+            await self._leadership.write_transaction(transaction)
+            deleted_prefixes = ()
+
+    async def _delete_keys(self, deleted_keys: Sequence[str]) -> None:
+        for start in range(0, len(deleted_keys), MAX_BATCH_UPDATES):
+            part = deleted_keys[start : start + MAX_BATCH_UPDATES]
+            await self._leadership.write_transaction(Transaction(deletes=part))
 
     async def _load_weight_capacity(self, store: MetadataStore) -> None:
         """A leader of release 0.3.1 ignores the key, so the round's updates have precedence."""
         if value := await store.get(keys.WEIGHT_CAPACITY_KEY):
             self.weight_capacity = WeightCapacity.decode(value)
-        accepted = (envelope.header.weight_capacity for envelope in self.round.envelopes.values())
-        voided = (
-            acceptance.weight_capacity
-            for acceptance in filter(
-                self.is_acceptance_pending, self.acceptances.list_acceptances()
-            )
-            if acceptance.round_number == self.round.number
-        )
-        capacity = next(accepted, None) or next(voided, None)
+        acceptances = (*self.updates.members.values(), *self.list_pending_acceptances())
+        capacity = next((a.weight_capacity for a in acceptances if self._is_from_open_round(a)), 0)
         if capacity and capacity != self.weight_capacity.value:
             await self._save_weight_capacity(capacity)
 
@@ -483,19 +551,23 @@ class StateStore:
             and site.weight_multiplier < old_site.weight_multiplier
         }
 
-    async def _prune_refusals(self) -> None:
-        for part in _split_refusals(self.refusals.list_expired_records(self.state.latest.number)):
-            await self._leadership.write_transaction(
-                Transaction(deletes=[record.key for record in part])
-            )
-            self.refusals.remove_records(part)
+    async def _expire_records(self) -> None:
+        """A refusal expires once the update's base is stale under any configuration."""
+        oldest_number, table = self.state.latest.number - MAX_STALENESS_LIMIT, self.updates
+        expired = [u for u, record in table.refusals.items() if record.round_number < oldest_number]
+        await self._delete_keys([table.refusals[update].key for update in expired])
+        expired += [u for u, a in table.voided.items() if not self.is_acceptance_pending(a)]
+        for update in expired:
+            table.apply_event(update, Event.EXPIRE)
 
     def _open_round(self, parent: VersionRecord) -> None:
-        if not parent.manifest.new_extension:
-            self.round = OpenRound(self.round.layout, parent)
+        is_extension = parent.manifest.new_extension
+        self.updates.apply_round_event(Event.VOID if is_extension else Event.COMMIT)
+        if not is_extension:
+            self.round = OpenRound(self.round.layout, parent, self.updates)
             return
         layout = self.round.layout.select_extensions(parent.manifest.extensions)
-        self.round, self.sites = OpenRound(layout, parent), {}
+        self.round, self.sites = OpenRound(layout, parent, self.updates), {}
         self.site_counts.clear()  # in place, because the admission reads it
         self._index_sites(list(self.registry.values()))
 
@@ -512,17 +584,20 @@ class StateStore:
                     self.training_sites.add(site.name)
                     self.site_counts.update(get_permitted_blocks(site.modalities))
 
-    def _build_refusals(self, refusals: Mapping[tuple[str, str], Refusal]) -> list[RefusalRecord]:
-        return [
+    def _build_refusals(
+        self, refusals: Mapping[tuple[str, str], Refusal]
+    ) -> dict[str, RefusalRecord]:
+        records = (
             RefusalRecord(
                 site=site,
                 update_id=update_id,
                 round_number=self.round.number,
                 refusal=refusal,
-                index=self.refusals.round_counts[site],
+                index=self.updates.count_refusals(site, self.round.number),
             )
             for (site, update_id), refusal in refusals.items()
-        ]
+        )
+        return {record.key: record for record in records}
 
 
 def _set_voided_sites(state: ClusterState, sites: Iterable[str]) -> ClusterState:
@@ -536,10 +611,14 @@ def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:
     return {keys.INCARNATION_PREFIX + name: value.encode() for name, value in votes.items()}
 
 
-def _encode_refusals(records: Sequence[RefusalRecord]) -> dict[str, bytes]:
-    return {record.key: record.encode() for record in records}
-
-
-def _split_refusals(records: list[RefusalRecord]) -> list[list[RefusalRecord]]:
-    size = MAX_REFUSALS_PER_TRANSACTION
-    return [records[start : start + size] for start in range(0, len(records), size)]
+def _split_records(records: Mapping[str, Record]) -> Iterator[dict[str, bytes]]:
+    """Yield the puts of each transaction. A batch and its refusals fit in one."""
+    puts, size = dict[str, bytes](), 0
+    for key, record in records.items():
+        value = record.encode()
+        if puts and (len(puts) > MAX_BATCH_UPDATES or size + len(value) > MAX_VALUE_BYTES):
+            yield puts
+            puts, size = {}, 0
+        puts[key], size = value, size + len(value)
+    if puts:
+        yield puts

@@ -39,7 +39,7 @@ async def run_batch(
     uploads: Sequence[PendingUpload],
     envelope_faults: Mapping[str, Refusal],
 ) -> None:
-    state_store = context.state_store
+    state_store, table = context.state_store, context.updates
     staged_uploads = await select_staged_uploads(context, assignment, uploads)
     if not staged_uploads:
         return
@@ -56,6 +56,7 @@ async def run_batch(
         updates=tuple(accepted.values()),
         refused_updates=tuple(update for site, update in updates.items() if site in faults),
         checksums={upload.site: staged_uploads[upload].checksum for upload in members},
+        credential_ids={site: state_store.sites[site].credential_id for site in accepted},
         envelopes={
             upload.site: upload.declaration.envelope
             for upload in members
@@ -69,7 +70,7 @@ async def run_batch(
         return (
             state_store.state.settings == settings
             and all(state_store.sites.get(site.name) is site for site in sites)
-            and not any(key in state_store.refusals.records for key in update_ids.items())
+            and not any(table.get_update(*key) in table.refusals for key in update_ids.items())
         )
 
     with context.open_batch(batch.batch_id):
@@ -78,8 +79,6 @@ async def run_batch(
         refusals = {(site, update_ids[site]): value for site, value in faults.items()}
         if await state_store.record_batch(batch, refusals, is_still_valid):
             for upload in staged_uploads:
-                context.uploads.remove_upload(upload)
-                upload.group = None  # or the reference cycle waits for a full garbage collection
                 context.completion_limiter.refill_bucket(upload.site)
     context.publish_changes(update_ids)
 
@@ -142,14 +141,14 @@ async def _check_upload(
         await state_store.look_up_update(upload.site, upload.declaration)
         or upload.site in state_store.round.updates
         or upload.site not in state_store.sites
-        or context.uploads.by_site.get(upload.site) is not upload
+        or upload.state is None
     ):
-        context.uploads.remove_upload(upload)
+        context.updates.remove_upload(upload)
     elif prepared.has_missing_chunks:
-        upload.completion = None
+        context.updates.reopen_upload(upload)
     elif prepared.checksum != completion.checksum:
         logger.warning("the chunks of site %s do not match its checksum", upload.site)
-        context.uploads.remove_upload(upload)  # a new grant has no staged chunks
+        context.updates.remove_upload(upload)  # a new grant has no staged chunks
     else:
         return True
     context.publish_changes([upload.site])
@@ -161,7 +160,7 @@ def validate_uploads(
 ) -> Validation:
     if (open_round := context.state_store.round).is_sealed:  # any other upload waits for the commit
         sites = (u.site for u in uploads if open_round.has_sealed_update(u.site, u.declaration))
-        return Validation({site: open_round.sealed_updates[site] for site in sites}, {})
+        return Validation({site: context.updates.members[site].update for site in sites}, {})
     updates, faults = _measure_uploads(context, uploads)
     state_store = context.state_store
     for upload, prepared in uploads.items():

@@ -68,4 +68,4 @@ async def resume_uploads(context: LeaderContext, assignment: Assignment) -> None
     context.set_assignment(assignment)
     for upload, prepared in results.items():
         if prepared.has_missing_chunks and upload.completion is completions[upload]:
-            upload.completion = None
+            context.updates.reopen_upload(upload)

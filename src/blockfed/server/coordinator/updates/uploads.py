@@ -1,9 +1,10 @@
 """The updates between declaration and acceptance. Soft state, with time as an input."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol, TypeVar
+from typing import NamedTuple
 
 from blockfed.model.checksum import add_checksums
 from blockfed.model.config import ClusterConfig
@@ -56,11 +57,10 @@ class CompactedUploads:
     members: dict["PendingUpload", dict[str, float] | None] = field(
         default_factory=dict, repr=False
     )
-    has_removed_member: bool = False
 
     @property
     def is_complete(self) -> bool:
-        return not self.has_removed_member and all(upload.completion for upload in self.members)
+        return all(upload.state is UpdateState.COMPLETE for upload in self.members)
 
     @property
     def is_claimed(self) -> bool:
@@ -78,8 +78,8 @@ class CompactedUploads:
 
     def is_stalled(self, now: float, timeout: float) -> bool:
         """Return whether the group lacks a member that has staged no chunk within `timeout`."""
-        return self.has_removed_member or any(
-            not upload.completion and now - upload.progressed_at > timeout
+        return any(
+            not upload.state or (not upload.completion and now - upload.progressed_at > timeout)
             for upload in self.members
         )
 
@@ -89,6 +89,7 @@ class PendingUpload:
     site: str
     declaration: Declaration
     active_at: float  # the last request or staged chunk
+    state: UpdateState | None = None  # None unless it is in the queue
     declared_staleness: int = 0  # of its base, when it began to wait; 0 if that is unknown
     is_confirmed: bool = False  # it is persisted, or was accepted before a void
     bytes_per_second: float | None = None
@@ -106,55 +107,16 @@ class PendingUpload:
     group: CompactedUploads | None = None
     summed_fraction: float = 0  # of its chunks, which need no staging space
 
-    @property
-    def state(self) -> UpdateState:
-        if self.grant is None:
-            return UpdateState.WAITING
-        return UpdateState.COMPLETE if self.completion else UpdateState.UPLOADING
 
-    def set_grant(self, grant: Grant, now: float, *, is_resumed: bool) -> None:
-        self.grant, self.is_resumed = grant, is_resumed
-        self.granted_at = self.progressed_at = now
-
-
-class UploadTable:
-    """At most one pending upload for each site."""
+class UploadQueue:
+    """At most one upload for each site. `UpdateTable` maintains the indexes."""
 
     def __init__(self) -> None:
         self.by_site: dict[str, PendingUpload] = {}
         self.by_upload_id: dict[SequenceId, PendingUpload] = {}
+        # Each in the order of the transitions.
+        self.by_state: dict[UpdateState, dict[PendingUpload, None]] = defaultdict(dict)
         self._ungroupable_ids: dict[str, str] = {}  # by site: an update ID
-
-    def add_upload(self, upload: PendingUpload) -> None:
-        """Insert `upload` in place of the site's other one, or index its new grant."""
-        if (other := self.by_site.get(upload.site)) and other is not upload:
-            self.remove_upload(other)
-        self.by_site[upload.site] = upload
-        if upload.grant:
-            self.by_upload_id[upload.grant.upload_id] = upload
-
-    def remove_upload(self, upload: PendingUpload) -> None:
-        if self.by_site.get(upload.site) is upload:
-            del self.by_site[upload.site]
-            if upload.grant:
-                del self.by_upload_id[upload.grant.upload_id]
-        if group := upload.group:
-            group.has_removed_member = True
-            if not any(self.by_site.get(member.site) is member for member in group.members):
-                group.members.clear()  # a reference cycle would outlive the batch
-
-    def adopt_grant(self, grant: Grant, now: float) -> None:
-        """Continue an upload that an earlier leader admitted, unless the site has a newer one."""
-        upload = self.by_site.get(grant.site)
-        if upload and upload.grant:
-            if upload.grant.upload_id >= grant.upload_id:
-                return
-            upload = None
-        if upload is None:
-            upload = PendingUpload(grant.site, grant.declaration, active_at=now)
-        if upload.declaration == grant.declaration:
-            upload.set_grant(grant, now, is_resumed=True)
-            self.add_upload(upload)
 
     def adopt_sums(self, upload: PendingUpload, prepared: PreparedUpload) -> None:
         """Record how many chunks of `upload` the workers hold in a group's sums."""
@@ -175,8 +137,7 @@ class UploadTable:
     def list_complete_uploads(self) -> list[PendingUpload]:
         """Return the uploads that a batch can take, which excludes those of incomplete groups."""
         groups = {None, *(group for group in self.list_groups() if group.is_complete)}
-        uploads = (u for u in self.by_upload_id.values() if u.completion and u.group in groups)
-        return sorted(uploads, key=lambda upload: upload.completed_at)
+        return [upload for upload in self.by_state[UpdateState.COMPLETE] if upload.group in groups]
 
     def list_groups(self) -> list[CompactedUploads]:
         return list(dict.fromkeys(u.group for u in self.by_upload_id.values() if u.group))
@@ -248,15 +209,7 @@ def select_batch(uploads: Iterable[PendingUpload]) -> list[PendingUpload]:
     return [upload for upload in batch if split_group is None or upload.group is not split_group]
 
 
-class _Declared(Protocol):
-    @property
-    def declaration(self) -> Declaration: ...
-
-
-Declared = TypeVar("Declared", bound=_Declared)
-
-
-def limit_batch(uploads: list[Declared]) -> list[Declared]:
+def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:
     """Return the longest prefix of `uploads` that fits in one transaction."""
     size = 0
     for count, upload in enumerate(uploads[:MAX_BATCH_UPDATES]):
