@@ -12,10 +12,12 @@ from safetensors.numpy import load_file
 from blockfed import Client
 from blockfed.client.connection import Connection
 from blockfed.protocol.rpc import Peer, Role
+from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.security.authority import CertificateAuthority
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
 from blockfed.torch.tensors.storage import PrivateStore
+from tests.support import wait_until
 
 TIMEOUT = 120
 # The stored steps of 1, 2 and 4 under Nesterov momentum 0.5, summed.
@@ -82,6 +84,8 @@ def test_stored_directories_open_whole(tmp_path, fixture_name):
         ledger = cluster.operator.get_record(1, TIMEOUT).ledger
         assert (ledger.updates[0].site, ledger.metrics) == ("st-anne", {"loss": 0.5})
         assert len(ledger.actions) >= 2
+        get_status = cluster.operator.get_status
+        wait_until(lambda: get_status(TIMEOUT).feature_level == PROTOCOL_VERSION, TIMEOUT)
 
     private_tensors = {"local.weight": torch.zeros(4)}
     PrivateStore(stored / "site").restore_tensors(private_tensors)

@@ -21,7 +21,8 @@ from tests.deterministic.test_regressions import connect_operator, run_scenario
 from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, start_replicas
 
 
-def test_stopped_worker_holds_the_feature_level_until_it_is_revoked():
+@pytest.mark.parametrize("stored_level", [1, PROTOCOL_VERSION - 1])
+def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level):
     async def scenario(simulation):
         cluster, auditor, level = simulation.cluster, simulation.auditor, PROTOCOL_VERSION - 1
         await simulation.wait_for_progress()
@@ -30,7 +31,7 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked():
         await asyncio.sleep(20)
         await crash_replicas(cluster)
         values, images = copy_replicas(cluster)
-        values[STATE_KEY] = auditor.state.replace(feature_level=level).encode()
+        values[STATE_KEY] = auditor.state.replace(feature_level=stored_level).encode()
 
         await start_replicas(cluster, values, images)
         await simulation.wait_for_progress()
