@@ -1,10 +1,11 @@
-"""Time variants of `tuvara` on this machine against the transfer floor and another installation.
+"""Time variants of `tuvara` on this machine against their wire floors and another installation.
 
-Each repeat runs the floor, the other installation and each variant in turn. A short trial first
-finds the fastest bare engine and process count for the floor, which always moves the float32 bytes.
-Other options go to `blockfed simulate`.
+A variant's wire floor is the time that bare mutual-TLS sockets need for the bytes that it moved.
+Each repeat runs, for each variant in turn, the other installation, this one and the floor. A short
+trial first finds the floor's fastest engine and process count. Other options go to
+`blockfed simulate`.
 
-    turnaround.py --repeats 3 --baseline ../baseline/.venv/bin/python --rounds 2
+    turnaround.py --variants default int4 --baseline ../baseline/.venv/bin/python --scale 0.2
 """
 
 import argparse
@@ -27,15 +28,14 @@ ROUND_FIELDS = (
 )
 VARIANT_OPTIONS = {
     "default": (),
+    "int4": ("--encoding", "int4"),
+    "int8": ("--encoding", "int8"),
+    "masked": ("--secure-aggregation",),
     "float32": ("--encoding", "float32"),
     "incompressible": ("--values", "incompressible"),
 }
-COMPARISONS = (
-    ("default", "floor"),
-    ("default", "baseline"),
-    ("default", "float32"),
-    ("incompressible", "float32"),
-)
+DEFAULT_VARIANTS = ("default", "int4")
+COMPARISONS = (("default", "float32"), ("incompressible", "float32"))
 
 
 def run_json_command(*arguments):
@@ -51,9 +51,16 @@ def measure_floor(gigabytes, process_count, *options):
         *("--server-processes", process_count, "--site-processes", process_count),
     )
     for variant in result["results"]:
-        label = f"floor, {gigabytes:.0f} GB, {variant['engine']}, {process_count} processes"
+        label = f"floor, {gigabytes:.1f} GB, {variant['engine']}, {process_count} processes"
         print_seconds(label, [variant], FLOOR_FIELDS)
     return result | {"process_count": process_count}
+
+
+def measure_wire_floor(report, trial):
+    """Move the bytes of one round of `report`, with the engine and process count of `trial`."""
+    gigabytes = (report["uploaded_bytes"] + report["downloaded_bytes"]) / 2e9  # each way
+    floor = measure_floor(gigabytes, trial["process_count"], "--engines", trial["engine"])
+    return floor | {"turnaround_p99_seconds": floor["wall_seconds"]}
 
 
 def measure_rounds(label, python, options):
@@ -89,7 +96,7 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--baseline", help="the Python interpreter of another installation")
-    parser.add_argument("--variants", nargs="+", choices=VARIANT_OPTIONS, default=VARIANT_OPTIONS)
+    parser.add_argument("--variants", nargs="+", choices=VARIANT_OPTIONS, default=DEFAULT_VARIANTS)
     options, simulate_options = parser.parse_known_args()
     simulate_options += ["--scale", options.scale]
     sites = build_sites(load_workload("tuvara"))
@@ -101,15 +108,19 @@ def main():
     best = min(trials, key=lambda trial: trial["wall_seconds"])
     reports = defaultdict(list)
     for _ in range(options.repeats):
-        floor = measure_floor(gigabytes, best["process_count"], "--engines", best["engine"])
-        reports["floor"].append(floor | {"turnaround_p99_seconds": floor["wall_seconds"]})
-        if options.baseline:
-            report = measure_rounds("baseline", options.baseline, simulate_options)
-            reports["baseline"].append(report)
         for variant in options.variants:
             variant_options = [*simulate_options, *VARIANT_OPTIONS[variant]]
+            if options.baseline:
+                label = f"{variant} baseline"
+                reports[label].append(measure_rounds(label, options.baseline, variant_options))
             reports[variant].append(measure_rounds(variant, sys.executable, variant_options))
-    for variant, reference in COMPARISONS:
+            reports[f"{variant} wire floor"].append(measure_wire_floor(reports[variant][-1], best))
+    comparisons = [
+        (variant + left, variant + right)
+        for variant in options.variants
+        for left, right in (("", " wire floor"), (" baseline", " wire floor"), ("", " baseline"))
+    ]
+    for variant, reference in (*comparisons, *COMPARISONS):
         if variant in reports and reference in reports:
             print_ratios(reports, variant, reference)
 
