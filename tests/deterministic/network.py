@@ -9,6 +9,7 @@ from contextlib import aclosing, asynccontextmanager
 from dataclasses import dataclass
 
 from blockfed.codec.numpy_lossless import decode_lossless
+from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload
@@ -128,6 +129,10 @@ class _FrameReader:
 
     async def read_payload(self):
         return self._frame.payload
+
+    async def read_payload_into(self, buffer):
+        buffer[:] = self._frame.payload
+        return compute_chunk_checksum(self._frame.index, buffer)
 
 
 class _Connection:

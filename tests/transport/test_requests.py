@@ -4,6 +4,7 @@ import random
 import numpy as np
 import pytest
 
+from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame
@@ -55,6 +56,23 @@ def test_frames_survive_an_upload_and_a_download(tmp_path):
 
     asyncio.run(run())
     assert all(np.frombuffer(view, np.uint8).ctypes.data % 16 == 0 for view in stored_payloads[2:])
+
+
+def test_payload_is_read_into_a_buffer_of_its_size(tmp_path):
+    async def run():
+        async with (
+            start_pair(tmp_path, download=lambda *_: generate_frames(PAYLOADS)) as pair,
+            pair.network.download(pair.address, DOWNLOAD, Text(), 10) as reader,
+        ):
+            for index, payload in enumerate(PAYLOADS):
+                buffer = memoryview(bytearray((await reader.read_header()).size + 1))
+                with pytest.raises(ValueError, match="the unread payload has"):
+                    await reader.read_payload_into(buffer)
+                checksum = await reader.read_payload_into(buffer[1:])
+                assert checksum == compute_chunk_checksum(index, payload)
+                assert bytes(buffer[1:]) == payload
+
+    asyncio.run(run())
 
 
 def test_typed_payload_is_sent_as_bytes_and_unread_payload_is_skipped(tmp_path):

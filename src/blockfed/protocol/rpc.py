@@ -111,6 +111,9 @@ class FrameReader(Protocol):
     async def read_payload(self) -> memoryview:
         """Return the payload of the last header, in an aligned buffer that the caller owns."""
 
+    async def read_payload_into(self, buffer: memoryview) -> int:
+        """Fill `buffer`, of the last header's size, and return its `compute_chunk_checksum`."""
+
 
 @dataclass(frozen=True)
 class Endpoint(Generic[Request]):

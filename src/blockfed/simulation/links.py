@@ -148,3 +148,8 @@ class _PacedReader:
         payload = await self._reader.read_payload()
         await self._direction.transmit_bytes(payload.nbytes)
         return payload
+
+    async def read_payload_into(self, buffer: memoryview) -> int:
+        checksum = await self._reader.read_payload_into(buffer)
+        await self._direction.transmit_bytes(len(buffer))
+        return checksum

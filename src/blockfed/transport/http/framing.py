@@ -5,6 +5,7 @@ from typing import TypeVar
 
 from pydantic import ValidationError
 
+from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding
 from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.model.record import Record, describe_validation_error
@@ -98,7 +99,7 @@ class BodyFrameReader:
     def __init__(self, body: BodyReader, *, is_download: bool) -> None:
         self._body = body
         self._is_download = is_download
-        self._unread_payload_size = 0
+        self._index = self._unread_payload_size = 0
 
     @property
     def transferred_bytes(self) -> int:
@@ -112,7 +113,7 @@ class BodyFrameReader:
             return None
         content = await read_bytes(self._body, FRAME_HEADER.size, "a frame header")
         header = decode_frame_header(content)
-        self._unread_payload_size = header.size
+        self._index, self._unread_payload_size, _ = header
         if header.index == ERROR_FRAME_INDEX:
             if not self._is_download:
                 detail = f"frame index {header.index} is reserved for the error of a download"
@@ -124,3 +125,10 @@ class BodyFrameReader:
     async def read_payload(self) -> memoryview:
         size, self._unread_payload_size = self._unread_payload_size, 0
         return await read_bytes(self._body, size, "a frame payload")
+
+    async def read_payload_into(self, buffer: memoryview) -> int:
+        if len(buffer) != (size := self._unread_payload_size):
+            raise ValueError(f"buffer has {len(buffer)} bytes; the unread payload has {size}")
+        self._unread_payload_size = 0
+        await self._body.read_into(buffer, "a frame payload")
+        return compute_chunk_checksum(self._index, buffer)
