@@ -21,18 +21,14 @@ SOCKET_OPTIONS: list[tuple[int, str, int | bytes]] = [
 # A write to a closed connection must not kill a host program that has the default SIGPIPE action.
 SEND_FLAGS: int = getattr(socket, "MSG_NOSIGNAL", 0)
 RECEIVE_WINDOW_BYTES = 1200 << 10  # so that a default frame passes in one turn
-SHORT_ROUND_TRIP_MICROSECONDS = 2000  # up to here, that window carries at least 600 MB/s
 LONG_ROUND_TRIP_SECONDS = 0.005  # above it, a path leaves the datacenter
 # A kernel whose default is BBR forbids CUBIC to unprivileged processes, but always allows Reno.
 SHORT_PATH_ALGORITHMS = (b"cubic", b"reno")
 LONG_PATH_ALGORITHM = b"bbr"  # CUBIC takes a link's random loss for congestion
 MAX_REMEMBERED_HOSTS = 1 << 16
 
-# From Linux's asm-generic/socket.h, linux/socket.h and linux/tcp.h.
-SO_BUF_LOCK = 72
-SOCK_RCVBUF_LOCK = 2
+# From Linux's linux/tcp.h.
 TCP_CA_NAME_MAX = 16
-TCP_INFO_ROUND_TRIP = struct.Struct("68xI")
 # tcpi_last_data_sent, last_data_recv, last_ack_recv, rtt, rcv_rtt, bytes_acked, bytes_received,
 # notsent_bytes, min_rtt, bytes_sent and bytes_retrans, from Linux 4.19.
 TCP_INFO_STATISTICS = struct.Struct("44xI4xII8xI20xI24xQQ8xII48xQQ")
@@ -122,7 +118,7 @@ def configure_socket(connection: socket.socket) -> None:
         with contextlib.suppress(AttributeError, OSError):
             connection.setsockopt(level, getattr(socket, name), value)
     if sys.platform == "linux":
-        with contextlib.suppress(OSError, struct.error):
+        with contextlib.suppress(OSError):
             _size_receive_buffer(connection)
         with contextlib.suppress(OSError):  # the kernel may lack the algorithm, or forbid it
             if _has_long_path(connection):
@@ -145,11 +141,7 @@ def _has_long_path(connection: socket.socket) -> bool:
 
 def _size_receive_buffer(connection: socket.socket) -> None:
     # The buffer grows to fit this mark and stays after the reset. SO_RCVBUF would be capped by
-    # net.core.rmem_max, and would disable the autotuning that long links need.
+    # net.core.rmem_max, and would disable the autotuning that long links need. A buffer that
+    # cannot grow also drops packets. See journal/bug-locked-receive-buffer.md.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, RECEIVE_WINDOW_BYTES)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
-    info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_ROUND_TRIP.size)
-    (round_trip_microseconds,) = TCP_INFO_ROUND_TRIP.unpack(info)
-    if 0 < round_trip_microseconds <= SHORT_ROUND_TRIP_MICROSECONDS:
-        # Autotuning mistakes a busy reader for a long link, and queues many MiB per connection.
-        connection.setsockopt(socket.SOL_SOCKET, SO_BUF_LOCK, SOCK_RCVBUF_LOCK)
