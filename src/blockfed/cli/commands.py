@@ -99,13 +99,14 @@ def add_commands(app: typer.Typer, arguments: Sequence[str]) -> None:
         if group_name not in groups:
             description = GROUP_DESCRIPTIONS[group_name]
             groups[group_name] = typer.Typer(help=description, no_args_is_help=True)
-            app.add_typer(groups[group_name], name=group_name)
+            app.add_typer(groups[group_name], name=group_name, short_help=description)
         try:
             function = pkgutil.resolve_name(f"{__package__}.{COMMANDS[command]}")
         except MissingExtraError as error:
             _add_unavailable_command(groups[group_name], name, error)
         else:
-            groups[group_name].command(name)(function)
+            summary = (function.__doc__ or "").partition("\n\n")[0]  # the default is truncated
+            groups[group_name].command(name, short_help=summary)(function)
 
 
 def _select_commands(arguments: Sequence[str]) -> list[str]:

@@ -30,7 +30,7 @@ Mixed = Annotated[
     bool, typer.Option(help="Add continuous sites, connection limits and a reader by number.")
 ]
 
-app = typer.Typer(add_completion=False, no_args_is_help=True, help=__doc__)
+app = typer.Typer(add_completion=False, no_args_is_help=True, help=__doc__, rich_markup_mode=None)
 
 
 @app.command("run")
