@@ -1,5 +1,6 @@
 import gc
 import os
+import shutil
 import sys
 
 import pytest
@@ -12,6 +13,21 @@ def pytest_collection_finish():
     """A full collection of the imported modules paused a test's event loops for up to 1 s."""
     gc.collect()
     gc.freeze()
+
+
+@pytest.fixture(scope="module", autouse=True)
+def delete_module_directories(request, tmp_path_factory):
+    """Delete what a module without failures has left. Each etcd member preallocates 128 MB.
+
+    pytest's retention policy covers neither `tmp_path_factory` nor expected failures.
+    A fixture with a wider scope must therefore not use `tmp_path_factory`.
+    """
+    base_directory, failure_count = tmp_path_factory.getbasetemp(), request.session.testsfailed
+    earlier_paths = set(base_directory.iterdir())
+    yield
+    if request.session.testsfailed == failure_count:
+        for path in set(base_directory.iterdir()) - earlier_paths:
+            shutil.rmtree(path, ignore_errors=True)
 
 
 @pytest.fixture
