@@ -50,4 +50,4 @@ one expected failure of `test_feature_level.py`: a late worker after the restore
 | A key replacement deletes the best version | Fixed: while a site is revoked, the best versions by the ledgers' means are retained too. |
 | A new large site gets less weight than a smaller one | Open, for one round. Limiting it to the ordinary limit instead would give an inflated count 98% beside three equal sites. |
 | The simulator's wider masked tolerance | Reverted. |
-| The checker excuses any number of holds beside an outlying count | Open. One for each block would have sufficed. |
+| The checker excuses any number of holds beside an outlying count | Fixed: it excuses one for each block. |

@@ -14,3 +14,13 @@ def test_only_a_count_above_200_medians_justifies_a_hold(count, expected):
     server.commit_version(submit_updates(server, [count, 10, 10]), lambda *_: [])
 
     assert list(map(str, check_history(PROBE, server.events))) == expected
+
+
+def test_second_hold_beside_an_outlying_count_is_reported():
+    server = ModelServer()
+    for _ in range(2):
+        server.commit_version(submit_updates(server, [2001, 10, 10]), lambda *_: [])
+
+    violations = check_history(PROBE, server.events)
+
+    assert list(map(str, violations)) == ["P4: version 2 holds trunk with 3 contributors"]

@@ -184,16 +184,24 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
                     f"{key} (base {base}) counts in version {number} and "
                     f"{next_key} (base {next_base}) in version {next_number}",
                 )
-    for (number, block), updates in updates_by_block.items():
+    outlier_blocks: set[str] = set()
+    for (number, block), updates_by_site in updates_by_block.items():
         is_hold_required = (number, block) in contributions.required_holds
         if number in contributions.advanced_blocks and not is_hold_required:
             is_held = block not in contributions.advanced_blocks[number]
-            yield from _check_hold(history, number, block, list(updates.values()), is_held)
+            updates = list(updates_by_site.values())
+            yield from _check_hold(history, number, block, updates, is_held, outlier_blocks)
 
 
 def _check_hold(
-    history: History, number: int, block: str, updates: list[Submit], is_held: bool
+    history: History,
+    number: int,
+    block: str,
+    updates: list[Submit],
+    is_held: bool,
+    outlier_blocks: set[str],
 ) -> Iterator[Violation]:
+    """`outlier_blocks` collects the blocks that a count has held. Later counts must be limited."""
     trainers = [update for update in updates if block not in update.buffer_only_blocks]
     example_count = sum(sorted(update.example_counts[block] for update in trainers or updates)[:-1])
     if example_count < history.get_min_examples(number, block):
@@ -204,8 +212,11 @@ def _check_hold(
         is_held
         and len(updates) >= history.rules.get_min_contributors(block)
         and not (history.is_masked and may_withhold_sum(history, number, block, updates))
-        and not _has_outlying_count([update.example_counts[block] for update in updates])
     ):
+        counts = [update.example_counts[block] for update in updates]
+        if block not in outlier_blocks and _has_outlying_count(counts):
+            outlier_blocks.add(block)
+            return
         yield Violation("P4", f"version {number} holds {block} with {len(updates)} contributors")
 
 
