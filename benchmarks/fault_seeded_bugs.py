@@ -37,7 +37,7 @@ BUGS = {
         "P6",
     ),
     "one_vote_commits": Bug(
-        "server/coordinator/rounds/votes.py",
+        "server/coordinator/state/votes.py",
         "len(replicas) // 2 + 1",
         "1",
         "fill_majority_disks",
@@ -51,21 +51,21 @@ BUGS = {
         "P5",
     ),
     "base_counts_twice": Bug(
-        "server/coordinator/rounds/round.py",
+        "server/coordinator/rules/round.py",
         "base <= last_counted_base",
         "False",
         "kill_sites",
         "P3",
     ),
     "minimum_is_one": Bug(
-        "server/coordinator/rounds/round.py",
+        "server/coordinator/rules/round.py",
         "if len(block_weights) >= ",
         "if 9 >= ",
         "kill_sites",
         "P4",
     ),
     "rollback_keeps_old_bases": Bug(
-        "server/coordinator/rounds/round.py",
+        "server/coordinator/rules/round.py",
         "base < state.min_base_version",
         "False",
         "roll_back",

@@ -28,7 +28,7 @@ from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
 from blockfed.protocol.operators import GET_LATEST
 from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
 from blockfed.protocol.rpc import Empty
-from blockfed.server.coordinator.state.records import STATE_KEY, ClusterState
+from blockfed.server.coordinator.records import STATE_KEY, ClusterState
 from blockfed.server.replica.maintenance_api import RESTORE_POINT_FILE_NAME
 from blockfed.storage.records import write_record
 from blockfed.testing.cluster import LocalCluster, LocalNode

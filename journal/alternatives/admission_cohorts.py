@@ -15,8 +15,8 @@ from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Declaration
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.updates import admission
-from blockfed.server.coordinator.updates.uploads import PendingUpload
+from blockfed.server.coordinator.rules.uploads import PendingUpload
+from blockfed.server.coordinator.workers import admission
 from blockfed.server.coordinator.workers.placement import place_chunks
 from blockfed.simulation.population import build_sites
 from blockfed.simulation.workload import load_workload

@@ -8,7 +8,7 @@ import pytest
 from blockfed.protocol.control import Snapshot
 from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
-from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
 from tests.control.harness import create_cluster

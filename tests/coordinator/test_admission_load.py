@@ -4,7 +4,7 @@ import pytest
 
 from blockfed.model.record import compute_digest
 from blockfed.protocol.workers import WorkerReport
-from blockfed.server.coordinator.updates.admission import Admission
+from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.placement import place_chunks
 from tests.coordinator.test_admission_order import build_upload, grant_upload
 from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers

@@ -3,8 +3,8 @@ import pytest
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Declaration
-from blockfed.server.coordinator.updates.admission import Admission
-from blockfed.server.coordinator.updates.uploads import PendingUpload
+from blockfed.server.coordinator.rules.uploads import PendingUpload
+from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.placement import place_chunks
 from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers
 

@@ -1,11 +1,9 @@
 """The pages in which the coordinator stores a site's privacy charges."""
 
 import asyncio
-from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
 
 from blockfed.protocol.budget import PAGE_JOB_COUNT, Charge, Charges, Mechanism
-from blockfed.server.coordinator.api.budget import merge_charges
+from blockfed.server.coordinator.state.charges import store_charges
 from tests.deterministic.store import Consensus
 
 CHARGE = Charge(mechanism=Mechanism(noise_multiplier=2, sample_rate=0.1), step_count=1)
@@ -27,9 +25,8 @@ class InterleavingStore(Consensus):
 
 
 async def merge_jobs(store, indexes):
-    context = Mock(get_enrolled_site=AsyncMock(return_value=SimpleNamespace(name="site")))
     request = Charges(jobs={f"{index:016x}": CHARGE for index in indexes})
-    return await merge_charges(store, context, Mock(), request)
+    return await store_charges(store, "site", request)
 
 
 def test_concurrent_merges_store_each_job_in_one_page():

@@ -19,8 +19,8 @@ from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
 from blockfed.server.coordinator.api import evaluation, membership
-from blockfed.server.coordinator.rounds.round import OpenRound
-from blockfed.server.coordinator.updates.uploads import MAX_BATCH_BYTES
+from blockfed.server.coordinator.rules.round import OpenRound
+from blockfed.server.coordinator.rules.uploads import MAX_BATCH_BYTES
 from blockfed.server.metadata.peers import MemberSpec
 from tests.coordinator.test_store_limits import (
     PARENT,
@@ -134,7 +134,7 @@ def test_enrollment_stops_at_the_capacity(monkeypatch):
 
 
 def test_update_counts_without_its_metrics_once_the_round_has_too_many(monkeypatch, caplog):
-    monkeypatch.setattr("blockfed.server.coordinator.rounds.round.MAX_METRIC_BYTES", 1000)
+    monkeypatch.setattr("blockfed.server.coordinator.rules.round.MAX_METRIC_BYTES", 1000)
     state_store = build_state_store(1)
 
     for upload in create_uploads(3, metric_count=1):  # of 623 bytes

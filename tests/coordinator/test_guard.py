@@ -12,10 +12,10 @@ from blockfed.model.schema import Schema
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Refusal, SequenceId
-from blockfed.server.coordinator.rounds.round import OpenRound
-from blockfed.server.coordinator.rounds.seal import seal_round
-from blockfed.server.coordinator.state.records import BatchRecord
-from blockfed.server.coordinator.updates.guard import OutlierFilter
+from blockfed.server.coordinator.records import BatchRecord
+from blockfed.server.coordinator.rules.guard import OutlierFilter
+from blockfed.server.coordinator.rules.round import OpenRound
+from blockfed.server.coordinator.rules.seal import seal_round
 
 BLOCK = BlockConfig(name="encoder", tensors=("*",), modalities=("xray",))
 LAYOUT = Layout(Schema(chunk_bytes=4096, blocks=(BLOCK,), tensors={}))

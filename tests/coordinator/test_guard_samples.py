@@ -5,7 +5,7 @@ import json
 import pytest
 
 from blockfed.model.ledger import Ledger, Quantity
-from blockfed.server.coordinator.updates.guard_samples import SAMPLE_LIFETIME_ROUNDS
+from blockfed.server.coordinator.rules.guard_samples import SAMPLE_LIFETIME_ROUNDS
 from tests.coordinator.norm_histories import GuardedBlock
 from tests.coordinator.test_guard import BLOCK, COUNT, HELD, NORM
 

@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from blockfed.protocol.rpc import Peer, Role
+from blockfed.server.coordinator.records import EXTEND_COMMAND
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import EXTEND_COMMAND
 from tests.coordinator.test_store_limits import CheckedLeadership, create_state_store
 
 

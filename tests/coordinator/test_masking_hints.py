@@ -8,7 +8,7 @@ import pytest
 from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.ledger import Ledger
 from blockfed.protocol.masks import contains_chunk
-from blockfed.server.coordinator.masking.masking_hints import MaskingHints
+from blockfed.server.coordinator.state.masking_hints import MaskingHints
 from tests.coordinator.test_wide_chunks import build_layout, build_ledger
 
 LAYOUT = build_layout()

@@ -9,9 +9,9 @@ import pytest
 from blockfed.model.ledger import AcceptedUpdate, BlockHealth, Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.operators import LostWorker
+from blockfed.server.coordinator.records import OBSERVATION_PREFIX
 from blockfed.server.coordinator.state import observations
 from blockfed.server.coordinator.state.observations import ObservationTable
-from blockfed.server.coordinator.state.records import OBSERVATION_PREFIX
 from blockfed.server.metadata.leadership import (
     LEADER_KEY,
     LeaderRecord,
@@ -83,6 +83,6 @@ def test_new_leader_reads_the_rounds_that_a_slow_checkpoint_may_lack():
         round=SimpleNamespace(parent=records[-1]), history=SimpleNamespace(read_record=read_record)
     )
 
-    asyncio.run(table._record_last_round(state_store))
+    asyncio.run(table.record_earlier_rounds(state_store.history, state_store.round.parent))
 
     assert {"s7", "s8"} <= table.sites.keys() <= {"s6", "s7", "s8"}

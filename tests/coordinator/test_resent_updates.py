@@ -5,9 +5,9 @@ from unittest import mock
 import pytest
 
 from blockfed.model.config import Settings
-from blockfed.server.coordinator.state.acceptances import Acceptance
+from blockfed.server.coordinator.rules.acceptances import Acceptance
+from blockfed.server.coordinator.rules.guard import OutlierFilter
 from blockfed.server.coordinator.updates import batch
-from blockfed.server.coordinator.updates.guard import OutlierFilter
 from tests.coordinator.test_guard import BLOCK, LAYOUT, create_update, create_updates, run_round
 
 

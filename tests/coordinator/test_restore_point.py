@@ -9,7 +9,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.rpc import Address
 from blockfed.server.coordinator.recovery.restore import build_successor, load_restore_point
-from blockfed.server.coordinator.rounds.optimizer_resets import RESET_ARGUMENT
+from blockfed.server.coordinator.rules.optimizer_resets import RESET_ARGUMENT
 from blockfed.server.metadata.leadership import LeadershipLostError
 
 

@@ -7,10 +7,10 @@ from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 from blockfed.server.coordinator.api.leases import MAX_SITE_LEASED_VERSIONS, add_site_lease
-from blockfed.server.coordinator.rounds.schedule import Schedule
+from blockfed.server.coordinator.records import SECONDS_PER_DAY, ClusterState, Lease
+from blockfed.server.coordinator.rules.schedule import Schedule
 from blockfed.server.coordinator.state import lease_timer
 from blockfed.server.coordinator.state.lease_timer import LeaseTimer
-from blockfed.server.coordinator.state.records import SECONDS_PER_DAY, ClusterState, Lease
 
 MANIFEST = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0).manifest
 SETTINGS = Settings(retention=RetentionConfig(recent_versions=1, daily_versions=0))

@@ -22,11 +22,11 @@ from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, 
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
 from blockfed.server.coordinator.api.certificates import _replace_key
-from blockfed.server.coordinator.rounds.round import OpenRound
-from blockfed.server.coordinator.state.acceptances import Acceptance
-from blockfed.server.coordinator.state.records import REFUSAL_PREFIX, BatchRecord, ClusterState
+from blockfed.server.coordinator.records import REFUSAL_PREFIX, BatchRecord, ClusterState
+from blockfed.server.coordinator.rules.acceptances import Acceptance
+from blockfed.server.coordinator.rules.round import OpenRound
+from blockfed.server.coordinator.rules.uploads import PendingUpload, limit_batch
 from blockfed.server.coordinator.state.state_store import StateStore
-from blockfed.server.coordinator.updates.uploads import PendingUpload, limit_batch
 from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.metadata.messages import build_transaction_request
 from tests.coordinator.test_guard import LAYOUT, create_sites
@@ -57,7 +57,7 @@ def create_state_store(leadership):
         latest=PARENT.id, deadline=0, settings=Settings(), grant_key="", feature_level=3
     )
     history = mock.Mock(read_record=mock.AsyncMock(return_value=PARENT))
-    return StateStore(leadership, history, state, OpenRound(LAYOUT, PARENT))
+    return StateStore(mock.Mock(), leadership, history, state, OpenRound(LAYOUT, PARENT))
 
 
 def create_uploads(site_count, block_count=1, metric_count=0):

@@ -11,10 +11,11 @@ from blockfed.protocol.activity import Contribution
 from blockfed.protocol.control import GET_RESTORE_POINT, Snapshot
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import RevocationList, SiteRecord, split_site_batches
-from blockfed.server.coordinator.recovery.restore import MIN_RESTORED_EPOCH, load_restore_point
+from blockfed.server.coordinator.records import STATE_KEY, ClusterState
+from blockfed.server.coordinator.recovery.restore import load_restore_point
 from blockfed.server.coordinator.state import observations
+from blockfed.server.coordinator.state.initial_state import MIN_RESTORED_EPOCH
 from blockfed.server.coordinator.state.observations import ObservationTable
-from blockfed.server.coordinator.state.records import STATE_KEY, ClusterState
 from blockfed.server.metadata.leadership import LeaderRecord, Leadership
 from blockfed.server.metadata.messages import MAX_TRANSACTION_BYTES, build_transaction_request
 from blockfed.server.metadata.store import Transaction, TransactionResult

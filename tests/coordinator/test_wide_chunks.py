@@ -8,7 +8,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate, Ledger
 from blockfed.model.schema import Schema, TensorKind, TensorSchema
 from blockfed.protocol.masks import contains_chunk, encode_chunk_set
-from blockfed.server.coordinator.masking.wide_chunks import select_wide_chunks
+from blockfed.server.coordinator.rules.wide_chunks import select_wide_chunks
 
 VALUE_COUNT = 1 << 22
 SCALE = compute_scale(1, 2**21)  # of 400 sites with the default weight limit

@@ -7,8 +7,8 @@ from blockfed.protocol.activity import GET_SITE_ACTIVITY
 from blockfed.protocol.control import GET_SNAPSHOT
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.versioning import RELEASE
+from blockfed.server.coordinator.records import OBSERVATION_PREFIX
 from blockfed.server.coordinator.state.observations import ObservationTable
-from blockfed.server.coordinator.state.records import OBSERVATION_PREFIX
 from blockfed.testing import LocalCluster
 from tests.control.harness import (
     CONFIG,

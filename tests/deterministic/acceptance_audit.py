@@ -7,7 +7,7 @@ withdrawal ends an accepted update.
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import SUBMIT_UPDATE
-from blockfed.server.coordinator.state.records import (
+from blockfed.server.coordinator.records import (
     BATCH_PREFIX,
     REFUSAL_PREFIX,
     SITE_PREFIX,

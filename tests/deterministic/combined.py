@@ -15,9 +15,9 @@ from blockfed.client.fetch import VersionUnavailableError
 from blockfed.concurrency import run_all
 from blockfed.protocol import workers
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+from blockfed.server.coordinator.records import BATCH_PREFIX
 from blockfed.server.coordinator.rounds import prefetch as early_vote
-from blockfed.server.coordinator.state.records import BATCH_PREFIX
-from blockfed.server.coordinator.updates import uploads
+from blockfed.server.coordinator.rules import uploads
 from blockfed.server.replica import history
 from blockfed.server.worker import shard
 from blockfed.site.updates.precision import PrecisionSelector

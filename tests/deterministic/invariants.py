@@ -8,7 +8,7 @@ import numpy as np
 from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.workers import RECONCILE
-from blockfed.server.coordinator.state.records import (
+from blockfed.server.coordinator.records import (
     BATCH_PREFIX,
     PERSISTED_PREFIX,
     STATE_KEY,

@@ -11,7 +11,7 @@ import numpy as np
 from blockfed.model.config import EncodingConfig
 from blockfed.protocol import masks, sites, workers
 from blockfed.protocol.mask_administration import MaskSite
-from blockfed.server.coordinator.state.records import BATCH_PREFIX, BatchRecord
+from blockfed.server.coordinator.records import BATCH_PREFIX, BatchRecord
 from blockfed.server.masks.rules import Seal
 from blockfed.server.masks.store import SEAL_KEY, SITE_PREFIX, SealReference
 from blockfed.server.metadata.store import StoreUnavailableError

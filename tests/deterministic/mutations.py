@@ -120,12 +120,12 @@ def _ignore_rollback_when_checking(original, open_round, state, *arguments):
 
 
 TRANSACT = "tests.deterministic.store.SimulatedStore.transact"
-CHECK_DECLARATION = "blockfed.server.coordinator.rounds.round.OpenRound.check_declaration"
+CHECK_DECLARATION = "blockfed.server.coordinator.rules.round.OpenRound.check_declaration"
 
 MUTATIONS = {
     "1_missing_parent_reads_as_empty": Mutation(
         {
-            "blockfed.server.coordinator.workers.assignment._locate_accumulators": (
+            "blockfed.server.coordinator.rounds.assignment._locate_accumulators": (
                 _ignore_lost_accumulators
             ),
             "blockfed.server.worker.accumulators.Accumulators.get_sum": _read_missing_as_zero,
@@ -221,7 +221,7 @@ REVALIDATION_MUTATIONS = {
         ),
         (
             "guard",
-            "coordinator.state.acceptances.Acceptance.matches_content",
+            "coordinator.rules.acceptances.Acceptance.matches_content",
             False,
             "max_.*_ratio",
         ),

@@ -6,7 +6,7 @@ apply, even after its process has crashed.
 
 import math
 
-from blockfed.server.coordinator.state.records import BATCH_PREFIX, PLACEMENT_KEY, STATE_KEY
+from blockfed.server.coordinator.records import BATCH_PREFIX, PLACEMENT_KEY, STATE_KEY
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import StoreUnavailableError, TransactionResult
 

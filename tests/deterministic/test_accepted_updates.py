@@ -8,7 +8,7 @@ import pytest
 from blockfed.protocol import control, membership, operators, persistence, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.security.grants import sign_grant
-from blockfed.server.coordinator.rounds.schedule import MIN_EXTENSION_SECONDS
+from blockfed.server.coordinator.rules.schedule import MIN_EXTENSION_SECONDS
 from tests.deterministic.masked import get_mask_site
 from tests.deterministic.test_masked_rounds import LARGE_SITE, SITES, change_roster
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record

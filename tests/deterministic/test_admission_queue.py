@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from blockfed.server.coordinator.updates.admission import Admission
+from blockfed.server.coordinator.workers.admission import Admission
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_operator_commands import run_until_checked
 from tests.deterministic.test_persistence import accept_all_sites, get_context

@@ -7,7 +7,7 @@ from blockfed.protocol import control
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
 from blockfed.protocol.workers import COMPACT
-from blockfed.server.coordinator.updates import uploads
+from blockfed.server.coordinator.rules import uploads
 from blockfed.server.coordinator.workers.pool import WorkerPool
 from blockfed.server.worker.staging import Staging
 from tests.deterministic.test_regressions import connect_operator, run_scenario
@@ -81,7 +81,7 @@ async def destroy_worker(simulation):
     lost_chunks = [(u.grant.site, index) for u in staged_uploads for index in u.chunks]
     node.crash()
     await simulation.wait_until(
-        lambda: node.address not in context.routing.addresses, "the chunks are reassigned"
+        lambda: node.address not in context.group.routing.addresses, "the chunks are reassigned"
     )
     return lost_chunks
 

@@ -8,8 +8,8 @@ from blockfed.model.config import Settings
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator.rounds import prefetch as early_vote
-from blockfed.server.coordinator.rounds.schedule import Schedule
-from blockfed.server.coordinator.updates.uploads import PendingUpload, UploadQueue
+from blockfed.server.coordinator.rules.schedule import Schedule
+from blockfed.server.coordinator.rules.uploads import PendingUpload, UploadQueue
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.workload import load_workload
 from tests.deterministic.schedule import run_schedule

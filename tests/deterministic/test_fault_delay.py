@@ -82,7 +82,7 @@ def test_new_leader_offers_the_workers_before_its_first_assignment():
 
         offer = await simulation.node.network.call(leader.address, sites.GET_VERSION, request, 2)
 
-        assert leader.service.coordinator.context.assignment is None
+        assert leader.service.coordinator.context.group.assignment is None
         assert set(offer.routing.addresses) == {node.address for node in simulation.cluster.workers}
 
     run_scenario(scenario)

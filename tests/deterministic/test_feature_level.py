@@ -10,7 +10,7 @@ from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.server.cluster.restore import _build_values
-from blockfed.server.coordinator.state.records import (
+from blockfed.server.coordinator.records import (
     OBSERVATION_PREFIX,
     PLACEMENT_KEY,
     STATE_KEY,

@@ -20,8 +20,8 @@ from blockfed.protocol import (
 )
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.rpc import Empty
-from blockfed.server.coordinator.masking.masking_hints import MaskingHints
-from blockfed.server.coordinator.rounds import schedule
+from blockfed.server.coordinator.rules import schedule
+from blockfed.server.coordinator.state.masking_hints import MaskingHints
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.masks.rules import Seal
 from blockfed.server.masks.store import SEAL_KEY

@@ -9,8 +9,8 @@ from blockfed.protocol import operators, workers
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import POLL_SECONDS, STAGE_CHUNKS, SubmitRequest, UpdateState
 from blockfed.server.coordinator.api import persistence
-from blockfed.server.coordinator.api.updates import _advance_upload
-from blockfed.server.coordinator.updates.uploads import PendingUpload
+from blockfed.server.coordinator.rules.uploads import PendingUpload
+from blockfed.server.coordinator.updates.submission import _advance_upload
 from tests.deterministic import cluster
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_masked_rounds import SITES, get_hold_reasons
@@ -189,15 +189,15 @@ def test_stall_check_returns_the_routing_that_avoids_an_unreachable_worker():
         upload = PendingUpload(grant.site, grant.declaration, active_at=0, grant=grant)
         stall_check = SubmitRequest(declaration=grant.declaration)
         retry = stall_check.replace(wait_while=(UpdateState.WAITING,))
-        report = retry.replace(unreachable_workers=context.routing.addresses[:1])
+        report = retry.replace(unreachable_workers=context.group.routing.addresses[:1])
 
         routings = [
             _advance_upload(context, upload, request).plan.routing
             for request in (report, stall_check, retry, stall_check)
         ]
 
-        assert routings[0] == routings[1] != context.routing
-        assert routings[2] == routings[3] == context.routing
+        assert routings[0] == routings[1] != context.group.routing
+        assert routings[2] == routings[3] == context.group.routing
 
     run_until_checked(scenario)
 
@@ -392,9 +392,9 @@ def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
     async def scenario(simulation):
         number, context = await accept_all_sites(simulation), get_context(simulation)
         suspended, serving = context.state_store.placement.workers
-        context.pool.suspend_machine(suspended.worker_id, "a crash loop", min_seconds=600)
+        context.group.pool.suspend_machine(suspended.worker_id, "a crash loop", min_seconds=600)
         await simulation.wait_until(
-            lambda: context.assignment.placement.workers == (serving,), "one machine serves"
+            lambda: context.group.assignment.placement.workers == (serving,), "one machine serves"
         )
         await exit_sites(simulation)
 
@@ -471,8 +471,8 @@ def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
         await simulation.wait_for_progress()
         await accept_all_sites(simulation)
         (serving,) = context.state_store.placement.workers
-        (suspended_id,) = context.pool.members.keys() - {serving.worker_id}
-        context.pool._suspensions[suspended_id] = simulation.scheduler.now + 10**6, 600
+        (suspended_id,) = context.group.pool.members.keys() - {serving.worker_id}
+        context.group.pool._suspensions[suspended_id] = simulation.scheduler.now + 10**6, 600
         started_at = simulation.scheduler.now
 
         await assert_sites_persist(simulation)
@@ -509,8 +509,8 @@ def test_leader_learns_of_the_drain_of_a_suspended_worker():
     async def scenario(simulation):
         await accept_all_sites(simulation)
         context, node = get_context(simulation), simulation.cluster.workers[0]
-        member = context.pool.members[node.service.info.worker_id]
-        context.pool.suspend_machine(member.info.worker_id, "a crash loop", min_seconds=600)
+        member = context.group.pool.members[node.service.info.worker_id]
+        context.group.pool.suspend_machine(member.info.worker_id, "a crash loop", min_seconds=600)
         await asyncio.sleep(10)
         report = member.report
         while member.report is report:  # the next reconcile is then a second away

@@ -10,7 +10,7 @@ import pytest
 from blockfed.protocol import control, membership, persistence, rounds, sites, workers
 from blockfed.server.coordinator.api import persistence as handler
 from blockfed.server.coordinator.api import versions
-from blockfed.server.coordinator.persistence import persisted
+from blockfed.server.coordinator.state import persisted
 from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.site.submission.persistence import OUTAGE_TIMEOUT_SECONDS
 from tests.deterministic.schedule import run_schedule
@@ -426,7 +426,7 @@ def test_copies_of_wide_updates_replace_the_original_files():
 def test_upload_stagger_counts_wide_chunks():
     async def scenario(simulation):
         await accept_all_sites(simulation)
-        assignment = get_context(simulation).assignment
+        assignment = get_context(simulation).group.assignment
 
         status = await connect_operator(simulation).call(rounds.GET_ROUND, rounds.RoundRequest())
 

@@ -22,7 +22,7 @@ from blockfed.protocol.throttle import (
     THROTTLED_BURST,
     ReaderThrottle,
 )
-from blockfed.server.coordinator.api.updates import advance_update
+from blockfed.server.coordinator.updates.submission import advance_update
 from tests.deterministic.test_operator_commands import delay_commit, run_until_checked
 from tests.deterministic.test_regressions import block_links, connect_operator, delay_next_request
 
@@ -50,7 +50,7 @@ def test_request_during_a_fold_does_not_discard_it(request_kind):
     async def scenario(simulation):
         context = await get_context(simulation)
         await delay_next_request(simulation, workers.FOLD.path, 2)
-        batch_id, open_round = context.open_batch_id, context.state_store.round
+        batch_id, open_round = context.group.open_batch_id, context.state_store.round
 
         if request_kind == "lease":
             request = LeaseRequest(lease_id="lease", numbers=(open_round.number - 1,))
@@ -62,8 +62,8 @@ def test_request_during_a_fold_does_not_discard_it(request_kind):
             advance = advance_update(context, context.state_store.sites[upload.site], request)
             assert (await run_on_leader(simulation, advance)).state is UpdateState.COMPLETE
 
-        assert context.open_batch_id == batch_id
-        while context.open_batch_id == batch_id:
+        assert context.group.open_batch_id == batch_id
+        while context.group.open_batch_id == batch_id:
             await asyncio.sleep(0.001)
         assert batch_id in open_round.last_batch_ids.values()
 

@@ -10,8 +10,7 @@ from blockfed.protocol.evaluation import GET_EVALUATION, REPORT_EVALUATION
 from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, VersionNumber
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.rpc import Empty, Role
-from blockfed.server.coordinator.recovery.version_loss import VERSION_LOSS_KEY
-from blockfed.server.coordinator.state.records import INCARNATION_PREFIX
+from blockfed.server.coordinator.records import INCARNATION_PREFIX, VERSION_LOSS_KEY
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.metadata.store import StoreUnavailableError
 from blockfed.site.evaluation import build_evaluation_request

@@ -18,7 +18,7 @@ from blockfed.model.config import (
 from blockfed.protocol import operators, replicas, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
-from blockfed.server.coordinator.updates.admission import find_expired_uploads
+from blockfed.server.coordinator.workers.admission import find_expired_uploads
 from blockfed.transport.leader import RELAY_SECONDS, LeaderClient
 from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
 from tests.deterministic.config import BASE_PROBE, Config
@@ -108,9 +108,7 @@ def test_sites_report_an_unreachable_worker_although_their_grants_expire_first(s
     def expire_early(uploads, now, *_):  # as if others waited, with upload_stall_seconds = 3
         return find_expired_uploads(uploads, now, stall_seconds=3, expiry_seconds=0)
 
-    with mock.patch(
-        "blockfed.server.coordinator.rounds.scheduler.find_expired_uploads", expire_early
-    ):
+    with mock.patch("blockfed.server.coordinator.scheduler.find_expired_uploads", expire_early):
         run_scenario(scenario, seed=seed)
 
 

@@ -8,9 +8,9 @@ import pytest
 from blockfed.protocol import control, operators, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty
-from blockfed.server.coordinator import service
-from blockfed.server.coordinator.masking.weight_capacity import WeightCapacity
-from blockfed.server.coordinator.state.records import WEIGHT_CAPACITY_KEY
+from blockfed.server.coordinator.records import WEIGHT_CAPACITY_KEY
+from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.state import initial_state
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_masked_rounds import (
     LARGE_SITE,
@@ -103,7 +103,7 @@ def test_pending_update_prevents_a_change(state):
 
 
 def test_upgraded_federation_keeps_the_capacity_of_its_roster(monkeypatch):
-    monkeypatch.setattr(service, "INITIAL_WEIGHT_CAPACITY", WeightCapacity())
+    monkeypatch.setattr(initial_state, "INITIAL_WEIGHT_CAPACITY", WeightCapacity())
 
     async def scenario(simulation):
         await simulation.wait_for_progress()

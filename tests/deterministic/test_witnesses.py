@@ -7,7 +7,8 @@ import pytest
 from blockfed.protocol.control import SET_PAUSED, SET_PINNED, PauseRequest, PinRequest
 from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, VersionNumber
 from blockfed.protocol.rpc import Empty
-from blockfed.server.coordinator.recovery.version_loss import VERSION_LOSS_KEY, VersionLoss
+from blockfed.server.coordinator.records import VERSION_LOSS_KEY
+from blockfed.server.coordinator.recovery.version_loss import VersionLoss
 from tests.deterministic.test_regressions import block_links, connect_operator, run_scenario
 
 

@@ -8,7 +8,7 @@ import pytest
 from blockfed.protocol import control, membership
 from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
 from blockfed.protocol.workers import FOLD
-from blockfed.server.coordinator.updates import uploads
+from blockfed.server.coordinator.rules import uploads
 from blockfed.server.worker.shard import Shard
 from blockfed.transport.links import work_queue
 from tests.deterministic import config

@@ -12,7 +12,7 @@ from blockfed import BlockfedError, Client
 from blockfed.protocol.errors import RequestError
 from blockfed.security import renewal
 from blockfed.server.cluster.restore import restore_backup
-from blockfed.server.coordinator.state.records import SECONDS_PER_DAY, ClusterState
+from blockfed.server.coordinator.records import SECONDS_PER_DAY, ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
 from blockfed.transport.http.client import HttpNetwork

@@ -14,7 +14,7 @@ from blockfed.protocol.membership import PROBE_DOWNLOAD, PROBE_UPLOAD
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest, Declaration, UpdateState
 from blockfed.security.chunk_reads import add_chunk_route
-from blockfed.server.coordinator.updates.admission import find_expired_uploads
+from blockfed.server.coordinator.workers.admission import find_expired_uploads
 from blockfed.server.replica.enrollment import add_enrollment_routes
 from blockfed.server.worker.upload_handlers import UploadHandlers
 from blockfed.transport.http.server import serve_router

@@ -14,8 +14,8 @@ from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.thresholds import compute_thresholds
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Declaration
-from blockfed.server.coordinator.rounds.example_threshold import find_smallest_cohorts
-from blockfed.server.coordinator.rounds.metrics import average_training_metrics
+from blockfed.server.coordinator.rules.example_threshold import find_smallest_cohorts
+from blockfed.server.coordinator.rules.metrics import average_training_metrics
 from blockfed.site.updates.counts import validate_trained_counts
 from blockfed.testing import LocalCluster
 from tests.privacy.test_table_detection import build_file_schema

@@ -10,7 +10,7 @@ from blockfed.codec.kernels import decode_values, encode_values, fold_payloads
 from blockfed.model.codec import Encoding
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import Fold, FoldMember
-from blockfed.server.coordinator.updates.uploads import MAX_BATCH_UPDATES
+from blockfed.server.coordinator.rules.uploads import MAX_BATCH_UPDATES
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.shard import Shard
 from blockfed.simulation.reference import FLOAT32_ROUNDOFF, SUM_ROUNDOFF_COUNT

@@ -19,7 +19,7 @@ from blockfed.server.cluster.backup_directory import (
     read_earlier_backups,
 )
 from blockfed.server.cluster.data_directory import hold_lock
-from blockfed.server.coordinator.state.records import (
+from blockfed.server.coordinator.records import (
     STATE_KEY,
     ClusterState,
 )

@@ -26,16 +26,16 @@ from blockfed.server.cluster.backup_directory import (
 from blockfed.server.cluster.restore_actions import ActionReplay
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.cluster.restore_versions import VersionCopy
-from blockfed.server.coordinator.recovery.restore import build_successor, expire_invitations
-from blockfed.server.coordinator.state.audit import build_action, list_new_actions
-from blockfed.server.coordinator.state.observations import select_lost_workers
-from blockfed.server.coordinator.state.records import (
+from blockfed.server.coordinator.records import (
     BUDGET_PREFIX,
     OBSERVATION_PREFIX,
     SITE_PREFIX,
     STATE_KEY,
     ClusterState,
 )
+from blockfed.server.coordinator.recovery.restore import build_successor, expire_invitations
+from blockfed.server.coordinator.state.audit import build_action, list_new_actions
+from blockfed.server.coordinator.state.observations import select_lost_workers
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.identity import write_restored_identity
 from blockfed.server.replica.charges import StoredCharges, read_charges

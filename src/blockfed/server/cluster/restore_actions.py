@@ -13,8 +13,7 @@ from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.security.authority import generate_credential_id
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
-from blockfed.server.coordinator.masking.weight_capacity import WeightCapacity
-from blockfed.server.coordinator.state.records import (
+from blockfed.server.coordinator.records import (
     CAPACITY_COMMAND,
     EXTEND_COMMAND,
     RENEWAL_COMMAND,
@@ -23,6 +22,7 @@ from blockfed.server.coordinator.state.records import (
     WEIGHT_CAPACITY_KEY,
     ClusterState,
 )
+from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
 from blockfed.server.coordinator.state.settings import apply_change
 
 # These apply even from a ledger above the restored version.

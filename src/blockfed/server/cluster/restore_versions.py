@@ -9,7 +9,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.server.cluster.backup_directory import VersionDirectory
 from blockfed.server.cluster.restore_source import RestoreSource
-from blockfed.server.coordinator.state.records import SECONDS_PER_DAY, ClusterState
+from blockfed.server.coordinator.records import SECONDS_PER_DAY, ClusterState
 
 logger = logging.getLogger(__name__)
 

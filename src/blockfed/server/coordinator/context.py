@@ -1,36 +1,36 @@
-"""The state that one leader's drivers and request handlers share."""
+"""The state that one leader's control loops and request handlers share."""
 
 import itertools
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
-from dataclasses import dataclass
+from collections.abc import Iterable, Sequence
 
 from blockfed.concurrency import Signal, get_monotonic_time
 from blockfed.model.layout import Layout
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.limits import RateLimiter
-from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.operators import LostWorker
 from blockfed.protocol.replicas import WorkerProbe
-from blockfed.protocol.rpc import Address, Call, Network, Peer, Reply
+from blockfed.protocol.rpc import Address, Network, Peer
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
-from blockfed.protocol.workers import AnyCommand, Reconcile, WorkerInfo, WorkerReport
-from blockfed.server.coordinator.masking.masking_hints import MaskingHints
-from blockfed.server.coordinator.persistence.persisted import HolderIds, PersistenceTracker
+from blockfed.protocol.workers import Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
-from blockfed.server.coordinator.rounds.schedule import Schedule
-from blockfed.server.coordinator.rounds.votes import VoteMonitor
+from blockfed.server.coordinator.rules.schedule import Schedule
+from blockfed.server.coordinator.rules.uploads import CompactedUploads
 from blockfed.server.coordinator.state.lease_writer import LeaseWriter
-from blockfed.server.coordinator.state.observations import ObservationTable
+from blockfed.server.coordinator.state.masking_hints import MaskingHints
+from blockfed.server.coordinator.state.persisted import HolderIds, PersistenceTracker
 from blockfed.server.coordinator.state.state_store import StateStore
-from blockfed.server.coordinator.updates.admission import Admission
-from blockfed.server.coordinator.updates.uploads import CompactedUploads
-from blockfed.server.coordinator.workers.balance import Balancer
-from blockfed.server.coordinator.workers.placement import Placement
+from blockfed.server.coordinator.state.votes import VoteMonitor
+from blockfed.server.coordinator.term import LeaderTerm
+from blockfed.server.coordinator.workers.group import (
+    COMMAND_TIMEOUT_SECONDS,
+    MIN_COMMAND_BYTES_PER_SECOND,
+    Assignment,
+    WorkerGroup,
+)
 from blockfed.server.coordinator.workers.pool import WorkerPool
 from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
@@ -38,11 +38,7 @@ from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Leadership
 
 TICK_SECONDS = 0.25  # the longest wait of a control loop for its signal
-CONFIRMATION_TIMEOUT_SECONDS = 2
 REDECLARATION_SECONDS = 5  # for sites to find a new leader
-# A command's timeout catches only a worker that is slow but still answers reconciles.
-COMMAND_TIMEOUT_SECONDS = 20
-MIN_COMMAND_BYTES_PER_SECOND = 20e6
 # Each completion costs a command to every worker. An acceptance restores the site's burst.
 LEASE_BURST = 100
 LEASES_PER_SECOND = 2
@@ -50,17 +46,7 @@ COMPLETION_BURST = 16
 COMPLETIONS_PER_SECOND = 0.5
 
 
-@dataclass(frozen=True)
-class Assignment:
-    """A placement that every worker in it has acknowledged."""
-
-    id: SequenceId
-    placement: Placement
-    admission: Admission
-    balancer: Balancer
-
-
-class LeaderContext:
+class LeaderContext(LeaderTerm):
     def __init__(
         self,
         federation: Federation,
@@ -70,9 +56,9 @@ class LeaderContext:
         state_store: StateStore,
         witnesses: WitnessTable,
         throttle: ReaderThrottle,
-        observations: ObservationTable,
         prober: WorkerProber,
     ) -> None:
+        super().__init__(leadership, state_store)
         self.federation = federation
         self.replicas = replicas
         self.network = network
@@ -82,17 +68,13 @@ class LeaderContext:
             else None
         )
         self.masking_hints = MaskingHints(state_store)
-        self.leadership = leadership
-        self.state_store = state_store
         self.persisted = PersistenceTracker(state_store)
         self.witnesses = witnesses
-        self.observations = observations
         self.prober = prober
         self._throttle = throttle
         self._sequence = itertools.count(1)
 
-        self.scheduler_signal = Signal()  # the driver may have something to do
-        self.admission_signal = Signal()  # an upload may be admissible
+        self.scheduler_signal = Signal()  # the scheduler may have something to do
         self.version_signal = Signal()  # a version committed, or the term ended
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
@@ -106,14 +88,12 @@ class LeaderContext:
         self.vote_monitor = VoteMonitor()
         self.lease_writer = LeaseWriter(state_store)
         self.schedule = self.build_schedule()
-        self.assignment: Assignment | None = None
-        self.open_batch_id: SequenceId | None = None
         self.rollback_number: int | None = None  # a rollback that an operator requested
         self.extension_request: tuple[Peer, ExtendRequest] | None = None  # likewise
         self.last_error: RequestError | None = None  # of a step in the open round
-        self.activity = "the workers' reports to a new leader"  # what the driver waits for
+        self.activity = "the workers' reports to a new leader"  # what the scheduler waits for
         self.is_recovering = True  # still collecting the grants of earlier leaders
-        self.pool = WorkerPool(
+        pool = WorkerPool(
             network,
             federation.cluster.worker_timeout_seconds,
             self._build_reconcile,
@@ -121,6 +101,7 @@ class LeaderContext:
             self.scheduler_signal.notify,
             self._record_lost_worker,
         )
+        self.group = WorkerGroup(pool)
         self.refresh_update_bytes()
 
     @property
@@ -128,27 +109,29 @@ class LeaderContext:
         return self.state_store.round.layout
 
     @property
-    def routing(self) -> Routing | None:
-        return self.assignment.placement.routing if self.assignment else None
-
-    @property
     def model_transfer_timeout(self) -> float:
         return COMMAND_TIMEOUT_SECONDS + self.layout.size / MIN_COMMAND_BYTES_PER_SECOND
 
     def get_holder_ids(self) -> HolderIds:
-        placement, members = self.state_store.placement, self.pool.members.items()
+        placement, members = self.state_store.placement, self.group.pool.members.items()
         staying_ids = frozenset(i for i, m in members if m.report and not m.report.is_draining)
         return placement.worker_ids if placement else frozenset(), staying_ids
 
     def refresh_update_bytes(self) -> None:
         encoding = self.state_store.encodings.upload[0]
-        self.pool.update_bytes = self.layout.compute_transfer_size(self.layout.blocks, encoding)
+        self.group.pool.update_bytes = self.layout.compute_transfer_size(
+            self.layout.blocks, encoding
+        )
 
     def select_read_routing(self) -> Routing | None:
         """Until its first assignment, a new leader sends readers to its predecessor's workers."""
         placement = self.state_store.placement
-        if self.assignment or not placement or placement.worker_ids.isdisjoint(self.pool.members):
-            return self.routing
+        if (
+            self.group.assignment
+            or not placement
+            or placement.worker_ids.isdisjoint(self.group.pool.members)
+        ):
+            return self.group.routing
         return placement.routing
 
     def issue_sequence_id(self) -> SequenceId:
@@ -158,7 +141,7 @@ class LeaderContext:
         """Return the probe for a persisted update's chunks, or else for the accumulators."""
         state, placement = self.state_store.state, self.state_store.placement
         workers = {worker.worker_id: worker for worker in (placement.workers if placement else ())}
-        workers |= {worker_id: member.info for worker_id, member in self.pool.members.items()}
+        workers |= {worker_id: member.info for worker_id, member in self.group.pool.members.items()}
         revoked_credentials = set(state.revoked_credentials)
         return WorkerProbe(
             sequence_id=self.issue_sequence_id(),
@@ -194,7 +177,7 @@ class LeaderContext:
         """Have this replica and the workers throttle readers, or stop that."""
         if is_closing != self._throttle.is_enabled:
             self._throttle.set_enabled(is_closing)
-            self.pool.request_reconcile()
+            self.group.pool.request_reconcile()
 
     def set_activity(self, description: str) -> None:
         self.activity = description
@@ -212,7 +195,7 @@ class LeaderContext:
         )
 
     def set_assignment(self, new: Assignment | None) -> None:
-        old, self.assignment = self.assignment, new
+        old, self.group.assignment = self.group.assignment, new
         # These sites were on time, but may now have to resend the chunks that moved.
         uploads = {i: u for i, u in self.uploads.by_upload_id.items() if u.completion or u.group}
         self.uploads.record_progress(uploads, now := get_monotonic_time())
@@ -239,45 +222,10 @@ class LeaderContext:
         self.extension_request = request
         self.scheduler_signal.notify()
 
-    @contextmanager
-    def open_batch(self, batch_id: SequenceId) -> Iterator[None]:
-        """Have the workers keep the accumulators of a batch that is not recorded yet."""
-        self.open_batch_id = batch_id
-        try:
-            yield
-        finally:
-            self.open_batch_id = None
-
-    async def confirm_leadership(self) -> None:
-        """Make the reads that follow linearizable, or raise `no_quorum`."""
-        if not await self.leadership.confirm_leadership(CONFIRMATION_TIMEOUT_SECONDS):
-            raise RequestError(ErrorCode.NO_QUORUM, "the leader cannot reach a majority")
-
-    async def get_enrolled_site(self, peer: Peer) -> SiteRecord:
-        """Return the record of the calling site and update its contact time, or raise."""
-        site = self.state_store.sites.get(peer.name)
-        if site and site.credential_id == peer.credential_id:
-            self.observations.sites[site.name].contact_time = int(time.time())
-            return site
-        await self.confirm_leadership()  # a deposed leader does not know the newest sites
-        raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked or not enrolled")
-
-    async def send_commands(
-        self,
-        workers: Iterable[WorkerInfo],
-        endpoint: Call[AnyCommand, Reply],
-        build_command: Callable[[int, WorkerInfo], AnyCommand],
-        bytes_per_worker: float = 0,
-    ) -> list[Reply]:
-        """Send each worker `build_command(index, worker)`. The first failure ends all."""
-        timeout = COMMAND_TIMEOUT_SECONDS + bytes_per_worker / MIN_COMMAND_BYTES_PER_SECOND
-        commands = [build_command(index, worker) for index, worker in enumerate(workers)]
-        return await self.pool.send_commands(endpoint, commands, timeout)
-
     def publish_changes(self, sites: Iterable[str]) -> None:
         """Let workers free what is no longer needed, and wake `sites` and the waiting uploads."""
-        self.pool.request_reconcile()
-        self.admission_signal.notify()
+        self.group.pool.request_reconcile()
+        self.group.admission_signal.notify()
         for site in sites:
             self.site_signals[site].notify()
 
@@ -286,7 +234,7 @@ class LeaderContext:
             sequence_id=self.issue_sequence_id(),
             worker_id=worker.worker_id,
             last_batch_ids=self.state_store.round.last_batch_ids,
-            open_batch_id=self.open_batch_id,
+            open_batch_id=self.group.open_batch_id,
             live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
             persisted_ids=self.persisted.list_ids(),
             grant_key=self.state_store.state.grant_key,
@@ -299,11 +247,11 @@ class LeaderContext:
     def _is_worker_needed(self, worker: WorkerInfo) -> bool:
         """Return whether a drain must wait, for a new placement or for copies of its disk."""
         placement, table = self.state_store.placement, self.persisted
-        if not self.pool.has_eligible_worker():
+        if not self.group.pool.has_eligible_worker():
             return False
         if placement and worker.worker_id in placement.worker_ids:
             return True
-        member = self.pool.members.get(worker.worker_id)
+        member = self.group.pool.members.get(worker.worker_id)
         if member and member.report and not member.report.is_draining:
             return True  # its drain may have begun since that report
         if not table.updates:
@@ -319,7 +267,9 @@ class LeaderContext:
 
     def _record_lost_worker(self, worker: WorkerInfo) -> None:
         node = worker.address.node
-        if all(member.info.address.node != node for member in self.pool.list_responsive_members()):
+        if all(
+            member.info.address.node != node for member in self.group.pool.list_responsive_members()
+        ):
             lost_worker = LostWorker(
                 machine=worker.machine, credential_id=worker.credential_id, lost_at=time.time()
             )
@@ -328,8 +278,10 @@ class LeaderContext:
     def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:
         self.observations.lost_workers.pop(worker.address.node, None)
         now = get_monotonic_time()
-        if self.assignment:
-            self.assignment.balancer.record_served_bytes(worker.worker_id, report.served_bytes, now)
+        if self.group.assignment:
+            self.group.assignment.balancer.record_served_bytes(
+                worker.worker_id, report.served_bytes, now
+            )
         self.uploads.record_progress(report.active_upload_ids, now)
         for grant in report.grants if self.is_recovering else ():
             # Whether the update is already final is checked again before it joins a batch.

@@ -8,10 +8,10 @@ from typing import NoReturn
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.api.status import get_replica_statuses
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import ClusterState
 
 CHECK_INTERVAL_SECONDS = 1
 FEATURE_LEVEL_COMMAND = "feature-level raise"  # in the audit log, from which a restore repeats it
@@ -29,7 +29,7 @@ async def maintain_feature_level(context: LeaderContext) -> NoReturn:
         statuses = await get_replica_statuses(context.network, context.replicas)
         versions = {name: s.protocol_version if s else level for name, s in statuses.items()}
         workers |= _index_oldest_processes(
-            [member.info for member in context.pool.members.values()]
+            [member.info for member in context.group.pool.members.values()]
         )
         revoked_ids = context.state_store.state.revoked_credentials
         versions |= {  # an earlier leader has lost it, so its version is unknown

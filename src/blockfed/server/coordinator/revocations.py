@@ -6,11 +6,11 @@ from typing import NoReturn
 
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.masks import STORE_REVOCATIONS
-from blockfed.protocol.rpc import Address
-from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
+from blockfed.protocol.rpc import Address, Network
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.mask_client import TIMEOUT_SECONDS
 
+CHECK_INTERVAL_SECONDS = 0.25
 RETRY_SECONDS = 1
 
 logger = logging.getLogger(__name__)
@@ -33,17 +33,19 @@ class RevokedNodeCache:
         return self._node_ids
 
 
-async def send_mask_revocations(context: LeaderContext, node: Address) -> NoReturn:
+async def send_mask_revocations(
+    network: Network, state_store: StateStore, node: Address
+) -> NoReturn:
     """Send each change of the revocations to the mask node `node`, until it has stored them."""
     stored_ids: tuple[str, ...] = ()
     has_failed = False
     while True:
-        await asyncio.sleep(RETRY_SECONDS if has_failed else TICK_SECONDS)
-        state = context.state_store.state
+        await asyncio.sleep(RETRY_SECONDS if has_failed else CHECK_INTERVAL_SECONDS)
+        state = state_store.state
         if state.revoked_credentials == stored_ids:
             continue
         try:
-            await context.network.call(node, STORE_REVOCATIONS, state.revocations, TIMEOUT_SECONDS)
+            await network.call(node, STORE_REVOCATIONS, state.revocations, TIMEOUT_SECONDS)
         except RequestError as error:
             if not has_failed:
                 logger.warning("mask node %s has not stored the revoked keys: %s", node, error)

@@ -4,7 +4,6 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
@@ -27,29 +26,26 @@ from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.feature_level import maintain_feature_level
-from blockfed.server.coordinator.masking.weight_capacity import INITIAL_WEIGHT_CAPACITY
+from blockfed.server.coordinator.records import (
+    STATE_KEY,
+    ClusterState,
+)
 from blockfed.server.coordinator.recovery.blocked_disk import end_blocked_term
 from blockfed.server.coordinator.recovery.reachability import Reachability
 from blockfed.server.coordinator.recovery.restore import load_restore_point
 from blockfed.server.coordinator.recovery.version_loss import LossGuard, MemberRemover, VersionLoss
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
-from blockfed.server.coordinator.rounds.scheduler import RoundScheduler
-from blockfed.server.coordinator.rounds.votes import collect_votes
+from blockfed.server.coordinator.scheduler import RoundScheduler
 from blockfed.server.coordinator.state.history import VersionHistory
-from blockfed.server.coordinator.state.observations import ObservationTable
-from blockfed.server.coordinator.state.records import (
-    OBSERVATION_PREFIX,
-    STATE_KEY,
-    WEIGHT_CAPACITY_KEY,
-    ClusterState,
-)
-from blockfed.server.coordinator.state.state_store import StateStore, encode_votes
+from blockfed.server.coordinator.state.initial_state import write_initial_state
+from blockfed.server.coordinator.state.state_store import StateStore
+from blockfed.server.coordinator.state.votes import collect_votes
 from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Election, Leadership, LeadershipLostError
-from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.leader import Backoff
 
@@ -116,7 +112,7 @@ class Coordinator:
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
-        self.add_route(router, MERGE_CHARGES, partial(api.budget.merge_charges, self._store))
+        self.add_route(router, MERGE_CHARGES, api.budget.merge_charges)
         self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
         self.add_route(router, operators.GET_STATUS, api.status.get_status)
@@ -132,7 +128,7 @@ class Coordinator:
         self.add_route(router, sites.GET_VERSION_NAMES, api.names.get_names)
         self.add_route(router, control.CHANGE_SETTINGS, api.control.change_settings)
         self.add_route(router, control.GET_RECENT_ACTIONS, api.control.get_recent_actions)
-        self.add_route(router, control.GET_SNAPSHOT, partial(api.control.get_snapshot, self._store))
+        self.add_route(router, control.GET_SNAPSHOT, api.control.get_snapshot)
         self.add_route(router, GET_SITE_ACTIVITY, api.activity.get_site_activity)
         self.add_route(router, membership.ADD_SITES, api.membership.add_sites)
         self.add_route(router, membership.LIST_SITES, api.membership.list_sites)
@@ -224,19 +220,13 @@ class Coordinator:
             state,
             self._federation.secure_aggregation,
         )
-        observations = ObservationTable(await self._store.get_prefix(OBSERVATION_PREFIX))
-        observations.record_version(state_store.round.parent)
-        # If another leader had written between those reads, this write would fail.
-        await leadership.write_transaction(Transaction())
-        # Before any other value is written, so that no release that cannot read it starts again.
-        await state_store.change_state(ClusterState.raise_feature_level, None)
         placed_workers = state_store.placement.workers if state_store.placement else ()
         await self._witnesses.wait_for_witnesses([worker.address.node for worker in placed_workers])
-        self._loss_guard = guard = LossGuard(self._witnesses, leadership, state_store)
+        self._loss_guard = guard = LossGuard(self._witnesses, state_store)
         if self._acceptance and get_monotonic_time() - self._acceptance[2] < ACCEPTANCE_SECONDS:
             with contextlib.suppress(RequestError):  # the operator's next request gets this error
                 guard.accept_loss(*self._acceptance[:2])
-        await guard.resolve_loss(self._store, self._network, self._replicas, self._remove_members)
+        await guard.resolve_loss(self._network, self._replicas, self._remove_members)
         self.context = LeaderContext(
             self._federation,
             self._replicas,
@@ -245,17 +235,17 @@ class Coordinator:
             state_store,
             self._witnesses,
             self._throttle,
-            observations,
             self._prober,
         )
         self._has_term_started = True
         self._term_started.notify()
+        mask_nodes = self._federation.mask_nodes
         await run_until_first(
             RoundScheduler(self.context).run(),
             guard.detect_loss(),
             maintain_feature_level(self.context),
-            *(send_mask_revocations(self.context, node) for node in self._federation.mask_nodes),
-            observations.write_checkpoints(self._store, leadership, state_store),
+            *(send_mask_revocations(self._network, state_store, node) for node in mask_nodes),
+            state_store.write_observations(),
         )
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
@@ -280,11 +270,8 @@ class Coordinator:
                     grant_key=generate_grant_key(),
                     oldest_recent_version=record.manifest.number,
                 )
-                puts = {STATE_KEY: state.encode()}
-                if self._federation.secure_aggregation and not restored:
-                    puts[WEIGHT_CAPACITY_KEY] = INITIAL_WEIGHT_CAPACITY.encode()
-                transaction = Transaction(encode_votes(votes), puts)
-                if await leadership.write_transaction(transaction):
+                is_new = bool(self._federation.secure_aggregation and not restored)
+                if await write_initial_state(leadership, state, votes, needs_capacity=is_new):
                     return state
             await backoff.sleep()
         raise LeadershipLostError("no majority stored the initial version")
@@ -347,5 +334,5 @@ async def _register_worker(context: LeaderContext, peer: Peer, worker: workers.W
         protocol_version=peer.protocol_version,
     )
     await api.membership.revoke_previous_keys(context, peer)
-    context.pool.register_workers([worker])
+    context.group.pool.register_workers([worker])
     return Empty()

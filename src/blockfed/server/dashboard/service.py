@@ -9,7 +9,7 @@ from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, Dashboa
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import GET_STATUS
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply
-from blockfed.server.coordinator.api.status import get_replica_statuses
+from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.dashboard.history import VersionSampler
 from blockfed.server.dashboard.rendering import Overview, render_outage
 from blockfed.server.replica.service import Replica

@@ -103,7 +103,9 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     yield _build_gauges("round_overdue_seconds", "0 unless it is overdue.", "waiting_for", overdue)
     yield _build_gauge("round_paused", "1 while rounds are paused.", state_store.state.is_paused)
     yield _build_gauge("sites", "Enrolled sites.", len(state_store.sites))
-    worker_count = len(context.assignment.placement.workers) if context.assignment else 0
+    worker_count = (
+        len(context.group.assignment.placement.workers) if context.group.assignment else 0
+    )
     yield _build_gauge("assigned_workers", "Worker processes that own chunks.", worker_count)
     yield _build_gauges("round_updates", "In the open round.", "state", count_updates(context))
     refusal_counts = dict.fromkeys(map(str, RefusalReason), 0)

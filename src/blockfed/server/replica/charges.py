@@ -7,7 +7,7 @@ from pathlib import Path
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.protocol.budget import Charges
-from blockfed.server.coordinator.state.records import BUDGET_PREFIX
+from blockfed.server.coordinator.records import BUDGET_PREFIX
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.records import read_record, write_record
 

@@ -26,9 +26,9 @@ from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
 from blockfed.protocol.sites import ChunkRequest, SequenceId
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.revocation import check_revocation
+from blockfed.server.coordinator.records import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.service import Coordinator
-from blockfed.server.coordinator.state.records import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction

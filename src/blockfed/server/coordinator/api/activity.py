@@ -8,7 +8,7 @@ from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import Telemetry, UpdateState
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state.records import RefusalRecord
+from blockfed.server.coordinator.records import RefusalRecord
 
 
 async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty) -> SiteActivities:

@@ -4,18 +4,18 @@ from blockfed.protocol.announcements import Adoption, Announcement, SelfRenewal
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer, Role
-from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.term import LeaderTerm
 
 
-async def get_announcement(context: LeaderContext, peer: Peer, _: Empty) -> Announcement:
+async def get_announcement(term: LeaderTerm, peer: Peer, _: Empty) -> Announcement:
     if peer.role is not Role.WORKER:  # a worker polls, so it needs no write for a current reply
-        await context.confirm_leadership()
-    return context.state_store.state.announcement
+        await term.confirm_leadership()
+    return term.state_store.state.announcement
 
 
-async def set_announcement(context: LeaderContext, peer: Peer, request: Announcement) -> Empty:
+async def set_announcement(term: LeaderTerm, peer: Peer, request: Announcement) -> Empty:
     def change_announcement(state: ClusterState) -> ClusterState:
         old, new = state.announcement.authorities, request.authorities
         if old and new and new.generation <= old.generation:
@@ -31,32 +31,32 @@ async def set_announcement(context: LeaderContext, peer: Peer, request: Announce
         action = build_action(peer, command, generation=authorities.generation)
     else:
         action = build_action(peer, "node announce", replicas=request.replicas)
-    await context.confirm_leadership()
-    await context.state_store.change_state(change_announcement, action)
+    await term.confirm_leadership()
+    await term.state_store.change_state(change_announcement, action)
     return Empty()
 
 
-async def record_adoption(context: LeaderContext, peer: Peer, request: Adoption) -> Empty:
+async def record_adoption(term: LeaderTerm, peer: Peer, request: Adoption) -> Empty:
     """Record only announced values, so that a site cannot fill the audit log."""
-    await context.get_enrolled_site(peer)
-    announcement, changes = context.state_store.state.announcement, dict[str, object]()
+    await term.get_enrolled_site(peer)
+    announcement, changes = term.state_store.state.announcement, dict[str, object]()
     if request.authority_generation == announcement.generation:
         changes["authority_generation"] = request.authority_generation
     if announcement.replicas and request.replicas_digest == announcement.replicas.digest:
         changes["replicas_digest"] = request.replicas_digest
 
     def change_site() -> list[SiteRecord]:
-        site = context.state_store.sites.get(peer.name)
+        site = term.state_store.sites.get(peer.name)
         return (
             [site.replace(**changes)] if site and site.credential_id == peer.credential_id else []
         )
 
-    state_store, action = context.state_store, build_action(peer, "site refresh", **changes)
+    state_store, action = term.state_store, build_action(peer, "site refresh", **changes)
     await state_store.run_site_request(lambda: state_store.save_sites(change_site, action))
     return Empty()
 
 
-async def record_renewal(context: LeaderContext, peer: Peer, request: SelfRenewal) -> Empty:
+async def record_renewal(term: LeaderTerm, peer: Peer, request: SelfRenewal) -> Empty:
     action = build_action(peer, "certificate self-renew", **request.model_dump())
-    await context.state_store.log_request(action)
+    await term.state_store.log_request(action)
     return Empty()

@@ -22,8 +22,8 @@ from blockfed.security.authority import CLOCK_SKEW_ALLOWANCE, CertificateAuthori
 from blockfed.security.renewal import RENEWAL_MARGIN
 from blockfed.security.revocation import build_replaced_key_error
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import RENEWAL_COMMAND, ClusterState
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import RENEWAL_COMMAND, ClusterState
 from blockfed.transport.tls import compute_key_id
 
 MAX_EARLY_RENEWALS = 2  # each replaced key stays in the cluster's state until it expires
@@ -86,7 +86,7 @@ async def renew_certificate(
         change(state_store.state)  # raises unless it is a retry, which needs no write
     else:
         await (state_store.run_site_request(write) if peer.role is Role.SITE else write())
-    context.pool.request_reconcile()
+    context.group.pool.request_reconcile()
     return Certificate(pem=authority.sign_replacement(peer, public_key).decode())
 
 

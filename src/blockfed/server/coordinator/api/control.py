@@ -12,21 +12,20 @@ from blockfed.protocol.control import (
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.versioning import PROTOCOL_VERSION
+from blockfed.server.coordinator import records as keys
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.rounds.optimizer_resets import RESET_ARGUMENT
-from blockfed.server.coordinator.state import records as keys
+from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.rules.encodings import validate_encodings
+from blockfed.server.coordinator.rules.optimizer_resets import RESET_ARGUMENT
 from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.observations import CLUSTER_SHARD_KEY
-from blockfed.server.coordinator.state.records import ClusterState
-from blockfed.server.coordinator.state.retention import apply_retention
 from blockfed.server.coordinator.state.settings import (
     apply_change,
     resolve_mixed_threshold,
     validate_optimizers,
 )
-from blockfed.server.coordinator.updates.encodings import validate_encodings
 from blockfed.server.metadata.leadership import LEADER_KEY
-from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
+from blockfed.server.metadata.store import StoreUnavailableError
 
 TRANSIENT_KEY_PREFIXES = (
     LEADER_KEY,
@@ -77,7 +76,7 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         old, state = state.settings, apply_change(context.layout, state, values)
         new = state.settings
         if new.encodings != old.encodings:
-            workers = (member.info for member in context.pool.list_responsive_members())
+            workers = (member.info for member in context.group.pool.list_responsive_members())
             validate_encodings(context.layout, state, workers)
         if unknown := sorted(new.modalities.keys() - known_modalities):
             detail = f"the modalities {unknown} are not among {known_modalities}"
@@ -97,7 +96,7 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         context.schedule.deadline = context.build_schedule().deadline
         context.refresh_update_bytes()
         if any(key.startswith("retention.") for key in request.values):
-            await apply_retention(context.state_store, context.leadership)
+            await context.state_store.apply_retention()
 
     await context.confirm_leadership()
     await run_to_completion(apply_settings())  # the caller may disconnect between its two steps
@@ -111,12 +110,10 @@ async def get_recent_actions(context: LeaderContext, _peer: Peer, _request: Empt
     )
 
 
-async def get_snapshot(
-    store: MetadataStore, context: LeaderContext, _peer: Peer, _request: Empty
-) -> Snapshot:
+async def get_snapshot(context: LeaderContext, _peer: Peer, _request: Empty) -> Snapshot:
     async with context.state_store.request_lock, context.state_store.lock:
         try:
-            values = await store.get_prefix("")
+            values = await context.state_store.read_values()
         except StoreUnavailableError as error:
             raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
         state, actions = context.state_store.state, tuple(context.state_store.actions)
@@ -124,7 +121,7 @@ async def get_snapshot(
     await context.confirm_leadership()
     if state.feature_level < PROTOCOL_VERSION:  # a restored cluster must wait for these workers
         placement = context.state_store.placement
-        workers = [member.info for member in context.pool.members.values()]
+        workers = [member.info for member in context.group.pool.members.values()]
         workers += placement.workers if placement else ()
         values[CLUSTER_SHARD_KEY] = context.observations.encode_cluster_shard(workers)
     values[keys.STATE_KEY] = state.replace(grant_key="").encode()

@@ -16,30 +16,26 @@ from blockfed.protocol.evaluation import EvaluationReceipt, EvaluationRequest, E
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Refusal, build_refusal
-from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.state.history import MissingRecordError
 from blockfed.server.coordinator.state.state_store import StateStore, serialize_requests
+from blockfed.server.coordinator.term import LeaderTerm
 
 MAX_VALUES_PER_ROUND = 256  # for each site
 REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order
 
 
 async def report_evaluation(
-    context: LeaderContext, peer: Peer, request: EvaluationRequest
+    term: LeaderTerm, peer: Peer, request: EvaluationRequest
 ) -> EvaluationReceipt:
-    site = await context.get_enrolled_site(peer)
-    await (
-        context.confirm_leadership()
-    )  # a deposed leader would refuse the newest version as unknown
-    return EvaluationReceipt(refusal=await _record_report(context.state_store, site.name, request))
+    site = await term.get_enrolled_site(peer)
+    await term.confirm_leadership()  # a deposed leader would refuse the newest version as unknown
+    return EvaluationReceipt(refusal=await _record_report(term.state_store, site.name, request))
 
 
-async def get_evaluation(
-    context: LeaderContext, _: Peer, request: VersionNumber
-) -> EvaluationSummary:
+async def get_evaluation(term: LeaderTerm, _: Peer, request: VersionNumber) -> EvaluationSummary:
     """Return the means of every acknowledged report, including those of the open round."""
-    await context.confirm_leadership()
-    store = context.state_store
+    await term.confirm_leadership()
+    store = term.state_store
     summaries = await store.evaluation_history.compute_summaries(
         request.number, store.state, store.round.parent, store.evaluations
     )

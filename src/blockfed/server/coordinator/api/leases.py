@@ -5,7 +5,7 @@ import time
 from blockfed.protocol.leases import LEASE_SECONDS, LeasedVersions, LeaseRequest
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state.records import ClusterState, Lease
+from blockfed.server.coordinator.records import ClusterState, Lease
 
 # These bound the disk space and the size of the state that sites can claim.
 MAX_LEASES_PER_SITE = 2

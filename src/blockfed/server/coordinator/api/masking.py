@@ -6,8 +6,8 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import MaskingParameters
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import CAPACITY_COMMAND
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import CAPACITY_COMMAND
 
 
 async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -> MaskingParameters:

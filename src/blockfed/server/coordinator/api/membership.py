@@ -26,8 +26,8 @@ from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import POLL_SECONDS
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import ClusterState
 
 REVOCATION_POLL_SECONDS = 0.05
 
@@ -127,7 +127,7 @@ async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocat
     await context.confirm_leadership()
     action = build_action(peer, "node revoke", **request.model_dump())
     await context.state_store.change_state(add_credential, action)
-    context.pool.request_reconcile()
+    context.group.pool.request_reconcile()
     return Empty()
 
 
@@ -146,7 +146,7 @@ async def repeat_revocations(context: LeaderContext, peer: Peer, request: Revoca
     if lost_ids:
         action = build_action(peer, "revocations repeat", credential_ids=sorted(lost_ids))
         await state_store.change_state(lambda s: s.add_revocations(request, time.time()), action)
-        context.pool.request_reconcile()
+        context.group.pool.request_reconcile()
     revoked_ids = set(state_store.state.revoked_credentials)
     for name in list(state_store.registry):
         site = state_store.registry[name]
@@ -160,7 +160,9 @@ async def get_requirements(context: LeaderContext, peer: Peer, _: Empty) -> Roun
     block_names = layout.get_permitted_blocks((await context.get_enrolled_site(peer)).modalities)
     encodings = context.state_store.encodings
     return RoundRequirements(
-        workers=tuple(member.info.address for member in context.pool.list_responsive_members()),
+        workers=tuple(
+            member.info.address for member in context.group.pool.list_responsive_members()
+        ),
         upload_bytes=layout.compute_transfer_size(block_names, encodings.upload[-1]),
         download_bytes=layout.compute_transfer_size(block_names, Encoding(encodings.download)),
         duration_seconds=context.state_store.state.settings.rounds.duration_seconds,

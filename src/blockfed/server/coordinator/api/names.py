@@ -6,32 +6,32 @@ from blockfed.protocol.control import NamingRequest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.protocol.sites import VersionNames
-from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.term import LeaderTerm
 
 MAX_NAME_COUNT = 200
 NAME_PATTERN = re.compile(r"(?![0-9]+$)[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
-async def get_names(context: LeaderContext, peer: Peer, _: Empty) -> VersionNames:
+async def get_names(term: LeaderTerm, peer: Peer, _: Empty) -> VersionNames:
     if peer.role is Role.SITE:
-        await context.get_enrolled_site(peer)
-    await context.confirm_leadership()
-    return VersionNames(numbers=context.state_store.state.version_names)
+        await term.get_enrolled_site(peer)
+    await term.confirm_leadership()
+    return VersionNames(numbers=term.state_store.state.version_names)
 
 
-async def set_name(context: LeaderContext, peer: Peer, request: NamingRequest) -> Empty:
+async def set_name(term: LeaderTerm, peer: Peer, request: NamingRequest) -> Empty:
     def change_names(state: ClusterState) -> ClusterState:
         if request.number is not None:
             state.check_retained(request.number)
             _check_name(state, request)
         return state.set_version_name(request.name, request.number)
 
-    await context.confirm_leadership()
+    await term.confirm_leadership()
     command = "version unname" if request.number is None else "version name"
     action = build_action(peer, command, name=request.name, number=request.number)
-    await context.state_store.change_state(change_names, action)
+    await term.state_store.change_state(change_names, action)
     return Empty()
 
 

@@ -8,13 +8,14 @@ from blockfed.protocol.persistence import PersistRequest, PersistStatus
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Declaration, GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
-from blockfed.server.coordinator.api.updates import avoid_workers
-from blockfed.server.coordinator.context import MIN_COMMAND_BYTES_PER_SECOND, LeaderContext
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.masking.masked_round import ensure_weight_capacity
 from blockfed.server.coordinator.persistence.copies import restore_copies
 from blockfed.server.coordinator.persistence.inventory import locate_chunks
-from blockfed.server.coordinator.persistence.persisted import Transfer
-from blockfed.server.coordinator.state.records import PersistedUpdate
+from blockfed.server.coordinator.records import PersistedUpdate
+from blockfed.server.coordinator.state.persisted import Transfer
+from blockfed.server.coordinator.updates.submission import avoid_workers
+from blockfed.server.coordinator.workers.group import MIN_COMMAND_BYTES_PER_SECOND
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
@@ -87,8 +88,8 @@ def _build_status(
 ) -> PersistStatus:
     if transfer.task.done():
         return PersistStatus(is_durable=not transfer.task.cancelled() and transfer.task.result())
-    if context.routing is None or not transfer.is_sending:
-        return PersistStatus(is_waiting=context.routing is not None)
+    if context.group.routing is None or not transfer.is_sending:
+        return PersistStatus(is_waiting=context.group.routing is not None)
     update, state = transfer.update, context.state_store.state
     claims = GrantClaims(
         upload_id=update.persisted_id,
@@ -99,7 +100,7 @@ def _build_status(
     addresses = request.unreachable_workers or context.avoided_workers.get(update.site, ())
     plan = UploadPlan(
         grant=sign_grant(claims, state.grant_key),
-        routing=avoid_workers(context, context.routing, addresses),
+        routing=avoid_workers(context.group.routing, addresses),
         is_resumed=False,
         feature_level=state.feature_level,
     )
@@ -143,10 +144,10 @@ async def _run_transfer(context: LeaderContext, transfer: Transfer) -> bool:
 
 
 def _has_disk_backlog(context: LeaderContext) -> bool:
-    worker_ids = context.assignment.placement.worker_ids if context.assignment else ()
+    worker_ids = context.group.assignment.placement.worker_ids if context.group.assignment else ()
     return any(
         member.report and member.report.pending_disk_accesses > MAX_PENDING_DISK_ACCESSES
-        for worker_id, member in context.pool.members.items()
+        for worker_id, member in context.group.pool.members.items()
         if worker_id in worker_ids
     )
 
@@ -173,8 +174,8 @@ async def _is_stored(
 
 def _compute_copy_timeout(context: LeaderContext) -> float | None:
     """Limit the wait to that of a repaired link, if every copy needs a link that has failed."""
-    workers = context.assignment.placement.workers if context.assignment else ()
+    workers = context.group.assignment.placement.workers if context.group.assignment else ()
     machines = {worker.machine for worker in workers}
-    if len(machines) != 1 or not context.pool.is_disconnected(*machines):
+    if len(machines) != 1 or not context.group.pool.is_disconnected(*machines):
         return None
     return MIN_COPY_TIMEOUT_SECONDS + context.layout.size / MIN_COMMAND_BYTES_PER_SECOND

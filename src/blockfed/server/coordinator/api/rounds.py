@@ -21,7 +21,7 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
     rounds = state.settings.rounds
     limits = {b.name: state.settings.get_max_local_epochs(b) for b in context.layout.schema.blocks}
     ingest_seconds = 0.0
-    if assignment := context.assignment:
+    if assignment := context.group.assignment:
         size = (
             assignment.admission.round_bytes + context.masking_hints.compute_round_fraction_bytes()
         )

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.model.best_versions import Regression
@@ -14,14 +14,17 @@ from blockfed.model.thresholds import REMEDIES, compute_thresholds
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.masks import GET_MASK_LIMITS, MaskLimits
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, LostWorker, WorkerStatus
-from blockfed.protocol.replicas import GET_REPLICA_STATUS, ReplicaStatus
-from blockfed.protocol.rpc import Address, Empty, Network, Peer
+from blockfed.protocol.replicas import ReplicaStatus
+from blockfed.protocol.rpc import Address, Empty, Peer
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.rounds.example_threshold import Cohort, find_smallest_cohorts
-from blockfed.server.coordinator.state.records import CAPACITY_COMMAND
+from blockfed.server.coordinator.records import CAPACITY_COMMAND
+from blockfed.server.coordinator.replica_status import (
+    REPLICA_STATUS_TIMEOUT_SECONDS,
+    get_replica_statuses,
+)
+from blockfed.server.coordinator.rules.example_threshold import Cohort, find_smallest_cohorts
 
-REPLICA_STATUS_TIMEOUT_SECONDS = 1
 LOST_WORKER_ALERT_SECONDS = 7 * 86_400
 ALERT_HOLD_COUNT = 3
 FAULT_HOLD_REASONS = (  # one such hold raises an alert
@@ -92,22 +95,6 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         alerts=tuple(alert for group in alerts.values() for alert in group),
         alerts_by_topic={topic: group for topic, group in alerts.items() if group},
     )
-
-
-async def get_replica_statuses(
-    network: Network, replicas: Sequence[Address]
-) -> dict[str, ReplicaStatus | None]:
-    statuses = await asyncio.gather(*(_get_replica_status(network, a) for a in replicas))
-    return {address.node: status for address, status in zip(replicas, statuses, strict=True)}
-
-
-async def _get_replica_status(network: Network, address: Address) -> ReplicaStatus | None:
-    try:
-        return await network.call(
-            address, GET_REPLICA_STATUS, Empty(), REPLICA_STATUS_TIMEOUT_SECONDS
-        )
-    except RequestError:
-        return None
 
 
 async def _probe_mask_nodes(context: LeaderContext) -> dict[str, MaskLimits | str]:
@@ -194,8 +181,8 @@ def _group_sites_by_release(context: LeaderContext) -> dict[str, list[str]]:
 
 def _describe_workers(context: LeaderContext) -> tuple[WorkerStatus, ...]:
     chunk_counts = {}
-    if context.assignment:
-        placement = context.assignment.placement
+    if context.group.assignment:
+        placement = context.group.assignment.placement
         for worker, shard in zip(placement.workers, placement.shards, strict=True):
             chunk_counts[worker.worker_id] = len(shard)
     return tuple(
@@ -208,7 +195,7 @@ def _describe_workers(context: LeaderContext) -> tuple[WorkerStatus, ...]:
             staged_memory_bytes=member.report.staged_memory_bytes,
             staged_disk_bytes=member.report.staged_disk_bytes,
         )
-        for worker_id, member in context.pool.members.items()
+        for worker_id, member in context.group.pool.members.items()
         if member.report
     )
 
@@ -223,7 +210,7 @@ def _find_lost_workers(context: LeaderContext) -> dict[str, LostWorker]:
 
 
 def _list_round_alerts(context: LeaderContext) -> list[str]:
-    alerts = [] if context.assignment else ["no worker is available"]
+    alerts = [] if context.group.assignment else ["no worker is available"]
     if seconds := get_overdue_seconds(context):
         number = context.state_store.round.number
         alerts.append(f"round {number} is {seconds:.0f} s overdue: it waits for {context.activity}")
@@ -255,18 +242,18 @@ def _list_machine_alerts(
     ]
     alerts += dict.fromkeys(
         f"{member.info.address.node}: its staging budgets are below the largest possible update "
-        f"of {context.pool.update_bytes} bytes; raise them"
-        for member in context.pool.members.values()
-        if not context.pool.can_stage_update(member.info)
+        f"of {context.group.pool.update_bytes} bytes; raise them"
+        for member in context.group.pool.members.values()
+        if not context.group.pool.can_stage_update(member.info)
     )
     alerts += [
         f"a worker process of {node} restarts repeatedly; if its log has no error, check for "
         "out-of-memory kills, and add memory or worker machines, or lower its staging budget"
-        for node in context.pool.list_crash_looping_nodes()
+        for node in context.group.pool.list_crash_looping_nodes()
     ]
     alerts += dict.fromkeys(  # the processes of a node share its disk
         f"{member.info.address.node}: {member.report.disk_alert}"
-        for member in context.pool.members.values()
+        for member in context.group.pool.members.values()
         if member.report and member.report.disk_alert
     )
     for name, replica in replicas.items():

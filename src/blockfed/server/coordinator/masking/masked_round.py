@@ -23,13 +23,13 @@ from blockfed.protocol.masks import (
 from blockfed.protocol.rpc import Address, Empty
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
-from blockfed.server.coordinator.masking.dominant_sites import (
+from blockfed.server.coordinator.records import BatchRecord
+from blockfed.server.coordinator.rules.dominant_sites import (
     describe_withholding,
     list_withheld_blocks,
 )
-from blockfed.server.coordinator.rounds.seal import RoundSnapshot
-from blockfed.server.coordinator.rounds.voiding import discard_accumulators
-from blockfed.server.coordinator.state.records import BatchRecord
+from blockfed.server.coordinator.rules.seal import RoundSnapshot
+from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_timeout
 from blockfed.server.metadata.leadership import LeadershipLostError
 

@@ -16,7 +16,7 @@ from blockfed.server.coordinator.persistence.inventory import (
     locate_chunks,
     send_extensions,
 )
-from blockfed.server.coordinator.state.records import PersistedUpdate
+from blockfed.server.coordinator.records import PersistedUpdate
 
 CHECK_INTERVAL_SECONDS = 0.5
 RETRY_SECONDS = 10
@@ -48,7 +48,10 @@ async def run_repairs(context: LeaderContext) -> NoReturn:
 
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        if not context.assignment or context.assignment.placement != context.state_store.placement:
+        if (
+            not context.group.assignment
+            or context.group.assignment.placement != context.state_store.placement
+        ):
             continue
         if (holder_ids := context.get_holder_ids()) != table.checked_holder_ids:
             table.checked_holder_ids, table.checked_ids, retry_at = holder_ids, set(), 0
@@ -66,8 +69,8 @@ async def restore_copies(
     inventory, failed_machines = dict(inventory), set[str]()
 
     async def copy_chunks(worker: WorkerInfo, indexes: set[int]) -> None:
-        if context.assignment:
-            await send_extensions(context, context.assignment, worker)
+        if context.group.assignment:
+            await send_extensions(context, context.group.assignment, worker)
         sequence_id = context.issue_sequence_id()
         command = CopyPersisted(
             sequence_id=sequence_id,
@@ -88,7 +91,7 @@ async def restore_copies(
             failed_machines.add(worker.machine)
 
     async def copy_unless_lost(worker: WorkerInfo, indexes: set[int]) -> None:
-        if member := context.pool.members.get(worker.worker_id):
+        if member := context.group.pool.members.get(worker.worker_id):
             await run_until_first(copy_chunks(worker, indexes), member.lost.wait())
 
     while plan := _plan_copies(context, update, inventory, failed_machines):
@@ -106,9 +109,9 @@ def _plan_copies(
     A chunk must outlive one machine, and two whose loss voids the round, as far as others exist.
     A suspended worker gets a chunk only as its second copy.
     """
-    if context.assignment is None:
+    if context.group.assignment is None:
         raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
-    placement, staying_ids = context.assignment.placement, context.get_holder_ids()[1]
+    placement, staying_ids = context.group.assignment.placement, context.get_holder_ids()[1]
     workers = placement.workers
     backup_pairs = {
         frozenset({worker.machine, workers[backup].machine})
@@ -127,10 +130,10 @@ def _plan_copies(
         return (
             worker.worker_id in staying_ids
             and worker.machine not in failed_machines
-            and context.pool.has_usable_disk(worker)
+            and context.group.pool.has_usable_disk(worker)
         )
 
-    members = context.pool.list_responsive_members()
+    members = context.group.pool.list_responsive_members()
     suspended = [m.info for m in members if m.info.worker_id not in placement.worker_ids]
     suspended = list(filter(can_copy, suspended))
     plan: dict[WorkerInfo, set[int]] = defaultdict(set)

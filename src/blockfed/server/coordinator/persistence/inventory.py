@@ -16,12 +16,9 @@ from blockfed.protocol.persistence import (
 )
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import ASSIGN, Assign, WorkerInfo
-from blockfed.server.coordinator.context import (
-    MIN_COMMAND_BYTES_PER_SECOND,
-    Assignment,
-    LeaderContext,
-)
-from blockfed.server.coordinator.state.records import PersistedUpdate
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import PersistedUpdate
+from blockfed.server.coordinator.workers.group import MIN_COMMAND_BYTES_PER_SECOND, Assignment
 from blockfed.server.coordinator.workers.pool import WorkerEntry
 
 Inventory = dict[WorkerInfo, frozenset[int]]  # the chunks that each worker can read
@@ -40,7 +37,7 @@ async def locate_chunks(
     With `require_mirror`, each is on two machines if two serve, and all match the site's checksum.
     Raises `missing_state` if there is none, and `unavailable` if that is not known yet.
     """
-    if (assignment := context.assignment) is None:
+    if (assignment := context.group.assignment) is None:
         raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
     placement, indexes = assignment.placement, update.list_chunk_indexes(context.layout)
     expected_holders = {
@@ -76,7 +73,7 @@ async def locate_chunks(
         for is_expected in (True, False):  # the others hold chunks from an earlier placement
             await run_all(
                 ask_member(member)
-                for member in context.pool.list_responsive_members()
+                for member in context.group.pool.list_responsive_members()
                 if (member.info.worker_id in expected_ids) == is_expected
             )
             if _has_copies(inventory, indexes, copy_count) and not (

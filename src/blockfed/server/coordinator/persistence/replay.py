@@ -15,15 +15,16 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import RESTAGE, Restage
 from blockfed.protocol.sites import Completion, Grant, SubmitRequest, UpdateState
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.api.updates import advance_update
-from blockfed.server.coordinator.context import Assignment, LeaderContext
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.persistence.inventory import (
     Inventory,
     build_sources,
     locate_chunks,
 )
-from blockfed.server.coordinator.state.records import PersistedUpdate
-from blockfed.server.coordinator.workers.assignment import VOID_DELAY_SECONDS
+from blockfed.server.coordinator.records import PersistedUpdate
+from blockfed.server.coordinator.rounds.assignment import VOID_DELAY_SECONDS
+from blockfed.server.coordinator.updates.submission import advance_update
+from blockfed.server.coordinator.workers.group import Assignment
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
@@ -107,7 +108,7 @@ def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
         and site is not None
         and site.credential_id == update.credential_id
         and update.site not in context.state_store.round.updates
-        and context.assignment is not None
+        and context.group.assignment is not None
         and not context.state_store.find_predecessor(site.name, update.declaration)
     )
 
@@ -117,7 +118,7 @@ async def _replay_with_retries(
 ) -> None:
     backoff, last_error = Backoff(SCAN_INTERVAL_SECONDS, MAX_RETRY_SECONDS), None
     while _is_replayable(context, update):
-        assignment = context.assignment
+        assignment = context.group.assignment
         try:
             async with slots:
                 await _replay_update(context, update)
@@ -135,7 +136,7 @@ async def _replay_with_retries(
 
 
 async def _wait_for_reassignment(context: LeaderContext, assignment: Assignment | None) -> None:
-    while context.assignment is assignment:
+    while context.group.assignment is assignment:
         await asyncio.sleep(SCAN_INTERVAL_SECONDS)
 
 
@@ -162,7 +163,7 @@ async def _restage_chunks(
     context: LeaderContext, update: PersistedUpdate, grant: Grant, inventory: Inventory
 ) -> None:
     """Have each owner read its chunks. Only a broken link suspends one: a disk may have failed."""
-    if (assignment := context.assignment) is None:
+    if (assignment := context.group.assignment) is None:
         raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
     placement, sequence_id = assignment.placement, context.issue_sequence_id()
     indexes_by_owner: dict[int, set[int]] = defaultdict(set)
@@ -185,7 +186,7 @@ async def _restage_chunks(
         except RequestError as error:
             is_sole_holder = machine_count == 1 and bool(context.state_store.round.last_batch_ids)
             if error.code is ErrorCode.PEER_UNREACHABLE and not is_sole_holder:
-                context.pool.report_link_failure(
+                context.group.pool.report_link_failure(
                     owner.worker_id, error.node or "", str(error), is_callee_needed=True
                 )
             raise

@@ -6,7 +6,7 @@ from typing import NoReturn
 
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Network
-from blockfed.server.coordinator.api.status import get_replica_statuses
+from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.storage.disk_monitor import DiskMonitor
 

@@ -9,21 +9,15 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import GET_RESTORE_POINT
 from blockfed.protocol.membership import GET_REVOCATIONS, SiteRecord, SiteState
 from blockfed.protocol.rpc import Address, Empty, Network
-from blockfed.server.coordinator.rounds.optimizer_resets import (
+from blockfed.server.coordinator.records import STATE_KEY, ClusterState
+from blockfed.server.coordinator.rules.optimizer_resets import (
     clear_optimizer_state,
     list_reset_blocks,
 )
 from blockfed.server.coordinator.state.audit import append_actions
-from blockfed.server.coordinator.state.records import STATE_KEY, ClusterState
+from blockfed.server.coordinator.state.initial_state import write_restored_values
 from blockfed.server.metadata.leadership import Leadership, LeadershipLostError
-from blockfed.server.metadata.messages import split_puts
-from blockfed.server.metadata.store import Transaction
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
-
-# The workers' files have the epochs of the lost history in their names, and a worker deletes only
-# what is older than the leader's epoch. So a restored cluster's epochs start at the Unix time in
-# microseconds, which also exceeds those after an earlier restore.
-MIN_RESTORED_EPOCH = 10**15
 
 
 async def load_restore_point(
@@ -44,12 +38,7 @@ async def load_restore_point(
     if any(other != snapshot for other in others):
         detail = f"{list(snapshots)} have different restore points; empty `data/` on all but one"
         raise LeadershipLostError(detail)
-    if leadership.epoch < MIN_RESTORED_EPOCH:
-        skipped_epoch_count = max(MIN_RESTORED_EPOCH, time.time_ns() // 1000)
-        await leadership.end_term(Transaction(), skipped_epoch_count)
-    puts = {key: value.encode() for key, value in snapshot.values.items() if key != STATE_KEY}
-    for transaction in split_puts(puts):
-        await leadership.write_transaction(transaction)
+    await write_restored_values(leadership, snapshot.values)
     state = ClusterState.decode(snapshot.values[STATE_KEY])
     return await _add_later_revocations(network, replicas, state)
 

@@ -15,15 +15,11 @@ from blockfed.protocol.rpc import Address, Network, Peer
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator.recovery.restore import build_successor, expire_invitations
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
-from blockfed.server.coordinator.rounds.votes import collect_votes
 from blockfed.server.coordinator.state.audit import build_action
-from blockfed.server.coordinator.state.records import SITE_PREFIX
 from blockfed.server.coordinator.state.state_store import StateStore
-from blockfed.server.metadata.leadership import Leadership, LeadershipLostError
-from blockfed.server.metadata.messages import split_puts
-from blockfed.server.metadata.store import MetadataStore, Transaction
+from blockfed.server.coordinator.state.votes import collect_votes
+from blockfed.server.metadata.leadership import LeadershipLostError
 
-VERSION_LOSS_KEY = "version-loss"  # VersionLoss
 MAX_EXTRA_VERSION_COUNT = 10_000
 ACTION_CHECK_INTERVAL_SECONDS = 0.5
 # Workers refuse the epochs of the lost history, and sites hold grants with their sequence IDs.
@@ -50,12 +46,9 @@ class VersionLoss(Record):
 class LossGuard:
     """Compares one term's history with the witnesses' attestations."""
 
-    def __init__(
-        self, witnesses: WitnessTable, leadership: Leadership, state_store: StateStore
-    ) -> None:
+    def __init__(self, witnesses: WitnessTable, state_store: StateStore) -> None:
         self.loss: VersionLoss | None = None  # as stored in etcd
         self._witnesses = witnesses
-        self._leadership = leadership
         self._state_store = state_store
         self._acceptance: tuple[int, Action] | None = None
         self._declared_loss: VersionLoss | None = None  # by an operator, without a witness
@@ -102,13 +95,12 @@ class LossGuard:
 
     async def resolve_loss(
         self,
-        store: MetadataStore,
         network: Network,
         replicas: Sequence[Address],
         remove_members: MemberRemover | None,
     ) -> None:
         """Return if no version is missing. Otherwise, end the term once an operator accepts it."""
-        if value := await store.get(VERSION_LOSS_KEY):
+        if value := await self._state_store.read_version_loss():
             self.loss = VersionLoss.decode(value)
         may_have_absent_voters = True
         while loss := self.find_loss():
@@ -120,8 +112,8 @@ class LossGuard:
                     await remove_members(state.lost_versions[-1][1])
                 await self._skip_lost_numbers(network, replicas)
                 # The lost history may have had a restore or an accepted loss, with the same skip.
-                count = max(SKIPPED_EPOCH_COUNT, time.time_ns() // 1000 - self._leadership.epoch)
-                await self._leadership.end_term(Transaction(deletes=[VERSION_LOSS_KEY]), count)
+                count = max(SKIPPED_EPOCH_COUNT, time.time_ns() // 1000 - self._state_store.epoch)
+                await self._state_store.end_suspended_term(count)
             elif self._acceptance:
                 await self._store_acceptance(*self._acceptance)
                 self._acceptance = None
@@ -137,16 +129,13 @@ class LossGuard:
     async def _store_loss(self) -> None:
         loss = self.find_loss()
         assert loss is not None
-        await self._leadership.write_transaction(
-            Transaction(puts={VERSION_LOSS_KEY: loss.encode()})
-        )
+        await self._state_store.save_version_loss(loss.encode())
         self.loss = loss
         logger.error("%s", loss)
 
     async def _store_acceptance(self, highest_number: int, action: Action) -> None:
         sites = expire_invitations(self._state_store.registry.values())
-        for transaction in split_puts({SITE_PREFIX + site.name: site.encode() for site in sites}):
-            await self._leadership.write_transaction(transaction)  # this term serves no request
+        await self._state_store.save_suspended_sites(sites)
         await self._state_store.change_state(
             lambda state: state.mark_accepted_loss(highest_number), action
         )
@@ -168,7 +157,7 @@ class LossGuard:
                 evaluations,
             )
             # The term's own sequence numbers are positive, and a bootstrap precedes any loss.
-            sequence_id = SequenceId(self._leadership.epoch, number - (1 << 62))
+            sequence_id = SequenceId(self._state_store.epoch, number - (1 << 62))
             request = VoteRequest(sequence_id=sequence_id, record=record, routing=None)
             await state_store.commit_version(
                 record, await collect_votes(network, replicas, request)

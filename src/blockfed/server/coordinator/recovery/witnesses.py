@@ -9,8 +9,8 @@ from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.witnesses import Attestation, AttestationClaims, get_restore_order
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.history import read_unless_lost
-from blockfed.server.coordinator.state.records import ClusterState
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.metadata.evidence import DiskEvidence
 

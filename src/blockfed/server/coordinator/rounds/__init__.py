@@ -1,1 +1,1 @@
-"""A round, from its schedule to its committed version."""
+"""The steps that assign the chunks and commit a version."""

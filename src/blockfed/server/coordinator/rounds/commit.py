@@ -11,16 +11,17 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.workers import FINALIZE, Finalize, Unmasking
-from blockfed.server.coordinator.context import Assignment, LeaderContext
-from blockfed.server.coordinator.masking.envelopes import compute_scales
-from blockfed.server.coordinator.rounds.optimizer_resets import (
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.rules.envelopes import compute_scales
+from blockfed.server.coordinator.rules.optimizer_resets import (
     clear_optimizer_state,
     list_reset_blocks,
 )
-from blockfed.server.coordinator.rounds.seal import RoundSnapshot, compute_revision
-from blockfed.server.coordinator.rounds.votes import collect_votes
+from blockfed.server.coordinator.rules.seal import RoundSnapshot, compute_revision
 from blockfed.server.coordinator.state.audit import append_actions
-from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.state.votes import collect_votes
+from blockfed.server.coordinator.workers.group import Assignment
 
 LARGE_LEDGER_BYTES = 16 << 20
 logger = logging.getLogger(__name__)
@@ -39,7 +40,7 @@ async def finalize_round(
         scales = compute_scales(config, capacity)
         unmasking = Unmasking(round_number=sealed.round.number, scales=scales)
     context.set_activity("the workers to compute the new version")
-    replies = await context.send_commands(
+    replies = await context.group.send_commands(
         placement.workers,
         FINALIZE,
         lambda worker_index, worker: Finalize(
@@ -116,7 +117,7 @@ async def store_candidate(
         sequence_id=context.issue_sequence_id(),
         record=record,
         # The operator has sent an extension's chunks to a replica.
-        routing=None if record.manifest.new_extension else context.routing,
+        routing=None if record.manifest.new_extension else context.group.routing,
         is_early=is_early,
     )
     return await collect_votes(context.network, context.replicas, request)

@@ -12,17 +12,17 @@ from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.rpc import Peer
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import EXTEND_COMMAND
+from blockfed.server.coordinator.rounds.assignment import assign_chunks
 from blockfed.server.coordinator.rounds.commit import (
     build_version_without_updates,
     commit_candidate,
 )
+from blockfed.server.coordinator.rules.encodings import validate_encodings
 from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.history import read_unless_lost
-from blockfed.server.coordinator.state.records import EXTEND_COMMAND
 from blockfed.server.coordinator.state.settings import apply_change
-from blockfed.server.coordinator.updates.encodings import validate_encodings
 from blockfed.server.coordinator.updates.prepare import resume_uploads
-from blockfed.server.coordinator.workers.assignment import assign_chunks
 
 
 async def find_committed_extension(context: LeaderContext, request: ExtendRequest) -> int | None:
@@ -79,7 +79,9 @@ def validate_extension(context: LeaderContext, request: ExtendRequest) -> Layout
         fault = _check_capacity(context, layout)
     if fault:
         raise RequestError(ErrorCode.BAD_REQUEST, fault)
-    validate_encodings(layout, state, (m.info for m in context.pool.list_responsive_members()))
+    validate_encodings(
+        layout, state, (m.info for m in context.group.pool.list_responsive_members())
+    )
     return layout
 
 

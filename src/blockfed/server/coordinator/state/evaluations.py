@@ -18,12 +18,12 @@ from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.history import (
     MissingRecordError,
     VersionHistory,
     read_unless_lost,
 )
-from blockfed.server.coordinator.state.records import ClusterState
 
 COMMIT_READ_TIMEOUT_SECONDS = 0.5  # the next commit continues the reads
 

@@ -2,7 +2,7 @@
 
 from blockfed.client.leases import RENEWAL_INTERVAL_SECONDS
 from blockfed.concurrency import get_monotonic_time
-from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.records import ClusterState
 
 
 class LeaseTimer:

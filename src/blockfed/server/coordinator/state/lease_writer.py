@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 
 from blockfed.concurrency import get_monotonic_time, run_to_completion
-from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.state_store import StateStore
 
 WRITE_INTERVAL_SECONDS = 0.1

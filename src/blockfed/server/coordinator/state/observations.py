@@ -21,8 +21,8 @@ from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import LostWorker
 from blockfed.protocol.sites import Telemetry
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.state.records import OBSERVATION_PREFIX
-from blockfed.server.coordinator.state.state_store import StateStore
+from blockfed.server.coordinator.records import OBSERVATION_PREFIX
+from blockfed.server.coordinator.state.history import VersionHistory
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 
@@ -121,12 +121,11 @@ class ObservationTable:
         shard = _Shard(lost_workers=lost_workers | self.lost_workers, rollbacks=self.rollbacks)
         return shard.model_dump_json(exclude_defaults=True).encode()
 
-    async def _record_last_round(self, state_store: StateStore) -> None:
-        """Also record the earlier rounds that may have committed since a shard's checkpoint.
+    async def record_earlier_rounds(self, history: VersionHistory, record: VersionRecord) -> None:
+        """Record the rounds before `record` that may have committed since a shard's checkpoint.
 
         A rollback or an extension may have followed the last round before any checkpoint.
         """
-        record = state_store.round.parent
         pass_seconds = sum(map(len, self._checkpoint.values())) // CHECKPOINT_BYTES_PER_SECOND
         oldest_time = record.manifest.created_at - 2 * pass_seconds
         with contextlib.suppress(RequestError):
@@ -134,12 +133,9 @@ class ObservationTable:
                 is_last = record.ledger.blocks and record.manifest.created_at <= oldest_time
                 if is_last or (parent := record.manifest.parent_id) is None:
                     return
-                self.record_version(record := await state_store.history.read_record(parent))
+                self.record_version(record := await history.read_record(parent))
 
-    async def write_checkpoints(
-        self, store: MetadataStore, leadership: Leadership, state_store: StateStore
-    ) -> NoReturn:
-        await self._record_last_round(state_store)
+    async def write_checkpoints(self, store: MetadataStore, leadership: Leadership) -> NoReturn:
         while True:
             await asyncio.sleep(CHECKPOINT_INTERVAL_SECONDS)
             with contextlib.suppress(StoreUnavailableError):

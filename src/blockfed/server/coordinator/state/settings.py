@@ -9,8 +9,8 @@ from blockfed.model.config import OptimizerSettings, Settings
 from blockfed.model.layout import Layout
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.server.coordinator.state.records import ClusterState
-from blockfed.server.coordinator.updates.encodings import replace_encodings
+from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.rules.encodings import replace_encodings
 
 SECTIONS_BY_BLOCK = ("min_examples", "frozen")
 # By section whose keys are SECTION.NAME.KEY: its field of `Settings`.

@@ -15,8 +15,7 @@ from collections.abc import (
     Mapping,
     Sequence,
 )
-from dataclasses import replace
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar
+from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar
 
 from blockfed.concurrency import run_to_completion
 from blockfed.model.config import MAX_STALENESS_LIMIT, EncodingSettings, SecureAggregationConfig
@@ -25,29 +24,32 @@ from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.model.record import Record
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.budget import Charges
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import MaskLimits
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
-from blockfed.server.coordinator.masking.envelopes import check_masking
-from blockfed.server.coordinator.masking.weight_capacity import WeightCapacity
-from blockfed.server.coordinator.rounds.round import OpenRound
-from blockfed.server.coordinator.state import records as keys
-from blockfed.server.coordinator.state.acceptances import Acceptance
-from blockfed.server.coordinator.state.audit import list_new_actions
-from blockfed.server.coordinator.state.evaluations import EvaluationHistory
-from blockfed.server.coordinator.state.history import VersionHistory, find_outcome
-from blockfed.server.coordinator.state.lease_timer import LeaseTimer
-from blockfed.server.coordinator.state.multipliers import MultiplierHistory
-from blockfed.server.coordinator.state.records import (
+from blockfed.server.coordinator import records as keys
+from blockfed.server.coordinator.records import (
     BatchRecord,
     ClusterState,
     PersistedUpdate,
     RefusalRecord,
 )
-from blockfed.server.coordinator.updates.encodings import check_upload_encoding
-from blockfed.server.coordinator.updates.lifecycle import FOLDED_STATES, SEALED_STATES, Event
-from blockfed.server.coordinator.updates.uploads import MAX_BATCH_UPDATES
+from blockfed.server.coordinator.rules.acceptances import Acceptance
+from blockfed.server.coordinator.rules.encodings import check_upload_encoding
+from blockfed.server.coordinator.rules.envelopes import check_masking
+from blockfed.server.coordinator.rules.lifecycle import FOLDED_STATES, SEALED_STATES, Event
+from blockfed.server.coordinator.rules.round import OpenRound
+from blockfed.server.coordinator.rules.uploads import MAX_BATCH_UPDATES
+from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.state.audit import list_new_actions
+from blockfed.server.coordinator.state.charges import store_charges
+from blockfed.server.coordinator.state.evaluations import EvaluationHistory
+from blockfed.server.coordinator.state.history import VersionHistory, find_outcome
+from blockfed.server.coordinator.state.lease_timer import LeaseTimer
+from blockfed.server.coordinator.state.multipliers import MultiplierHistory
+from blockfed.server.coordinator.state.observations import ObservationTable
 from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, Transaction
@@ -108,6 +110,7 @@ class StateStore:
 
     def __init__(
         self,
+        store: MetadataStore,
         leadership: Leadership,
         history: VersionHistory,
         state: ClusterState,
@@ -115,7 +118,7 @@ class StateStore:
         secure_aggregation: SecureAggregationConfig | None = None,
     ) -> None:
         self.lock = asyncio.Lock()
-        # Requests queue here first, so that at most one is ahead of the driver at `lock`.
+        # Requests queue here first, so that at most one is ahead of the scheduler at `lock`.
         self.request_lock = asyncio.Lock()
         self._site_request_lock = asyncio.Lock()
         self.history = history
@@ -135,6 +138,8 @@ class StateStore:
         self.actions: list[Action] = []  # those that no committed ledger holds yet
         self.evaluations: list[EvaluationReport] = []  # likewise
         self.epoch = leadership.epoch
+        self.observations = ObservationTable({})
+        self._store = store
         self._leadership = leadership
         self._secure_aggregation = secure_aggregation
 
@@ -151,7 +156,7 @@ class StateStore:
         await history.load_chain(state.latest)
         latest = await history.read_record(state.latest)
         open_round = OpenRound(layout.select_extensions(latest.manifest.extensions), latest)
-        state_store = cls(leadership, history, state, open_round, secure_aggregation)
+        state_store = cls(store, leadership, history, state, open_round, secure_aggregation)
         site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
         state_store._index_sites([SiteRecord.decode(value) for value in site_values])
         await state_store._load_updates(store)
@@ -168,7 +173,16 @@ class StateStore:
         state_store.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
         if placement_value := await store.get(keys.PLACEMENT_KEY):
             state_store.placement = Placement.decode(placement_value)
+        state_store.observations = ObservationTable(await store.get_prefix(keys.OBSERVATION_PREFIX))
+        state_store.observations.record_version(latest)
+        # If another leader had written between those reads, this write would fail.
+        await leadership.write_transaction(Transaction())
+        # From here on, no release starts that cannot read the values of level 3.
+        await state_store.change_state(ClusterState.raise_feature_level, None)
         return state_store
+
+    async def read_values(self) -> dict[str, bytes]:
+        return await self._store.get_prefix("")
 
     async def read_retained_version(self, number: int) -> VersionRecord:
         self.state.check_retained(number)
@@ -367,9 +381,7 @@ class StateStore:
 
     @serialize_calls
     async def save_placement(self, placement: Placement) -> None:
-        await self._leadership.write_transaction(
-            Transaction(puts={keys.PLACEMENT_KEY: placement.encode()})
-        )
+        await self._write_values({keys.PLACEMENT_KEY: placement.encode()})
         self.placement = placement
 
     @serialize_requests
@@ -383,7 +395,7 @@ class StateStore:
             puts[keys.STATE_KEY] = state.encode()
         multipliers = self._build_multiplier_histories(sites)
         puts |= {keys.MULTIPLIER_PREFIX + name: h.encode() for name, h in multipliers.items()}
-        await self.write_with_action(Transaction(puts=puts), action)
+        await self._write_values(puts, action)
         self.state = state
         self._multipliers |= multipliers
         self._index_sites(sites)
@@ -393,13 +405,37 @@ class StateStore:
         self, change: Callable[[ClusterState], ClusterState], action: Action | None
     ) -> None:
         """Apply `change`, which may raise. A retry that changes nothing is not logged again."""
-        if (state := change(self.state)) != self.state:
-            transaction = Transaction(puts={keys.STATE_KEY: state.encode()})
-            if action:
-                await self.write_with_action(transaction, action)
-            else:
-                await self._leadership.write_transaction(transaction)
-            self.state = state
+        await self._save_state(change(self.state), action)
+
+    @serialize_requests
+    async def apply_retention(self) -> None:
+        """Apply changed retention settings without a commit, which a full disk would prevent."""
+        state = await self.evaluation_history.update_retention(
+            self.state, self.round.parent, self.evaluations
+        )
+        state = state.apply_retention(time.time(), self.lease_timer.list_live_leases(state))
+        await self._save_state(state)
+
+    async def merge_charges(self, site: str, charges: Charges) -> Charges:
+        return await store_charges(self._store, site, charges)
+
+    async def write_observations(self) -> NoReturn:
+        await self.observations.record_earlier_rounds(self.history, self.round.parent)
+        await self.observations.write_checkpoints(self._store, self._leadership)
+
+    async def read_version_loss(self) -> bytes | None:
+        return await self._store.get(keys.VERSION_LOSS_KEY)
+
+    async def save_version_loss(self, value: bytes) -> None:
+        await self._write_values({keys.VERSION_LOSS_KEY: value})
+
+    async def save_suspended_sites(self, sites: Iterable[SiteRecord]) -> None:
+        """Store `sites` for the next term. A term with a version loss serves no request."""
+        await self._write_records({keys.SITE_PREFIX + site.name: site for site in sites})
+
+    async def end_suspended_term(self, skipped_epoch_count: int) -> None:
+        transaction = Transaction(deletes=[keys.VERSION_LOSS_KEY])
+        await self._leadership.end_term(transaction, skipped_epoch_count)
 
     @serialize_requests
     async def fix_weight_capacity(self, limits: MaskLimits) -> None:
@@ -434,20 +470,12 @@ class StateStore:
 
     @serialize_requests
     async def log_request(self, action: Action) -> None:
-        """Log `action` before the driver performs it, unless that was done in this round."""
+        """Log `action` before the scheduler performs it, unless that was done in this round."""
         logged = [other.arguments for other in self.actions if other.command == action.command]
         if action.command == keys.EXTEND_COMMAND:  # a restore applies the last attempt's settings
             logged = logged[-1:]
         if action.arguments not in logged:
-            await self.write_with_action(Transaction(), action)
-
-    async def write_with_action(self, transaction: Transaction, action: Action) -> None:
-        """Apply `transaction` and log `action`, atomically. The caller holds the lock."""
-        action = action.replace(sequence=self.action_count)
-        key = f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"
-        puts = {**transaction.puts, key: action.encode()}
-        if await self._leadership.write_transaction(replace(transaction, puts=puts)):
-            self.actions.append(action)
+            await self._write_values({}, action)
 
     async def write_evaluations(self, reports: Sequence[EvaluationReport]) -> None:
         """Store `reports` until a ledger holds them. The caller holds the lock."""
@@ -456,7 +484,7 @@ class StateStore:
             f"{prefix}/{report.site}/{report.version_number}/{index}": report.encode()
             for index, report in enumerate(reports, start=len(self.evaluations))
         }
-        await self._leadership.write_transaction(Transaction(puts=puts))
+        await self._write_values(puts)
         self.evaluations += reports
 
     async def _load_updates(self, store: MetadataStore) -> None:
@@ -506,6 +534,19 @@ class StateStore:
             return state
         return _set_voided_sites(state, {*self.list_voided_sites(), *self.updates.members})
 
+    async def _write_values(self, puts: dict[str, bytes], action: Action | None = None) -> None:
+        """Store `puts` and log `action`, atomically."""
+        if action:
+            action = action.replace(sequence=self.action_count)
+            puts[f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"] = action.encode()
+        if await self._leadership.write_transaction(Transaction(puts=puts)) and action:
+            self.actions.append(action)
+
+    async def _save_state(self, state: ClusterState, action: Action | None = None) -> None:
+        if state != self.state:
+            await self._write_values({keys.STATE_KEY: state.encode()}, action)
+            self.state = state
+
     async def _write_records(
         self, records: Mapping[str, Record], deleted_prefixes: Sequence[str] = ()
     ) -> None:
@@ -531,11 +572,7 @@ class StateStore:
 
     async def _save_weight_capacity(self, value: float, action: Action | None = None) -> None:
         capacity = WeightCapacity(value=value)
-        transaction = Transaction(puts={keys.WEIGHT_CAPACITY_KEY: capacity.encode()})
-        if action:
-            await self.write_with_action(transaction, action)
-        else:
-            await self._leadership.write_transaction(transaction)
+        await self._write_values({keys.WEIGHT_CAPACITY_KEY: capacity.encode()}, action)
         self.weight_capacity = capacity
 
     def _build_multiplier_histories(

@@ -18,10 +18,11 @@ from blockfed.protocol.workers import (
     StagedSummary,
     WorkerInfo,
 )
-from blockfed.server.coordinator.context import Assignment, LeaderContext
-from blockfed.server.coordinator.state.records import BatchRecord
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import BatchRecord
+from blockfed.server.coordinator.rules.uploads import FoldTerm, PendingUpload, PreparedUpload
 from blockfed.server.coordinator.updates.prepare import prepare_uploads
-from blockfed.server.coordinator.updates.uploads import FoldTerm, PendingUpload, PreparedUpload
+from blockfed.server.coordinator.workers.group import Assignment
 
 logger = logging.getLogger(__name__)
 
@@ -73,7 +74,7 @@ async def run_batch(
             and not any(table.get_update(*key) in table.refusals for key in update_ids.items())
         )
 
-    with context.open_batch(batch.batch_id):
+    with context.group.open_batch(batch.batch_id):
         if members:
             await _fold_batch(context, assignment, batch.batch_id, list(members.values()))
         refusals = {(site, update_ids[site]): value for site, value in faults.items()}
@@ -253,7 +254,7 @@ async def _fold_batch(
             has_wide_sums=context.masks is not None,
         )
 
-    await context.send_commands(
+    await context.group.send_commands(
         workers,
         FOLD,
         build_command,

@@ -10,18 +10,19 @@ from typing import NoReturn
 
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.workers import COMPACT, Compact
-from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
+from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
+from blockfed.server.coordinator.rules.uploads import (
+    CompactedUploads,
+    PendingUpload,
+    claim_uploads,
+)
 from blockfed.server.coordinator.updates.batch import (
     build_members,
     dissolve_mismatched_groups,
     select_staged_uploads,
     validate_uploads,
 )
-from blockfed.server.coordinator.updates.uploads import (
-    CompactedUploads,
-    PendingUpload,
-    claim_uploads,
-)
+from blockfed.server.coordinator.workers.group import Assignment
 from blockfed.transport.leader import Backoff
 
 logger = logging.getLogger(__name__)
@@ -35,12 +36,12 @@ async def run_compactions(context: LeaderContext) -> NoReturn:
             context.state_store.round.has_lost_updates or not context.state_store.round.is_sealed
         )
         uploads = context.uploads.select_compaction() if is_enabled else []
-        if not uploads or context.assignment is None:
+        if not uploads or context.group.assignment is None:
             await context.scheduler_signal.wait(TICK_SECONDS)
             continue
         try:
             with claim_uploads(uploads):
-                await _compact_uploads(context, context.assignment, uploads)
+                await _compact_uploads(context, context.group.assignment, uploads)
         except RequestError as error:
             logger.info("cannot compact %d uploads: %s", len(uploads), error)
             await backoff.sleep()
@@ -61,7 +62,7 @@ async def _compact_uploads(
     if dissolve_mismatched_groups(context, staged_uploads, members):
         return
     groups = {upload.group for upload in members}  # `prepare` may have found an earlier leader's
-    if len(groups) != 1 or context.assignment is not assignment:
+    if len(groups) != 1 or context.group.assignment is not assignment:
         return
     group = groups.pop() or CompactedUploads(context.issue_sequence_id())
     if not group.members and len(members) < 2:
@@ -69,7 +70,7 @@ async def _compact_uploads(
     for upload, member in members.items():
         group.add_member(upload, member.term.weights)
     workers = assignment.placement.workers
-    await context.send_commands(
+    await context.group.send_commands(
         workers,
         COMPACT,
         lambda worker_index, worker: Compact(
@@ -83,4 +84,4 @@ async def _compact_uploads(
     )
     for upload in members:
         upload.summed_fraction = 1
-    context.admission_signal.notify()
+    context.group.admission_signal.notify()

@@ -8,8 +8,9 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from blockfed.protocol.workers import PREPARE, Prepare, StagedSummary, WorkerInfo
-from blockfed.server.coordinator.context import Assignment, LeaderContext
-from blockfed.server.coordinator.updates.uploads import PendingUpload, PreparedUpload
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.rules.uploads import PendingUpload, PreparedUpload
+from blockfed.server.coordinator.workers.group import Assignment
 
 
 async def prepare_uploads(
@@ -36,7 +37,7 @@ async def prepare_uploads(
                 delegated_indexes=tuple(map(tuple, delegated_indexes.get(worker_index, ()))),
             )
 
-        replies = await context.send_commands(placement.workers, PREPARE, build_command)
+        replies = await context.group.send_commands(placement.workers, PREPARE, build_command)
         return list(zip(*(reply.summaries for reply in replies), strict=True))
 
     summaries = await request_summaries()

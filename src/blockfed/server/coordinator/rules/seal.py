@@ -16,10 +16,10 @@ from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.workers import FinalizeReply
-from blockfed.server.coordinator.rounds.example_threshold import find_smallest_cohorts
-from blockfed.server.coordinator.rounds.optimizer_resets import clear_optimizer_state
-from blockfed.server.coordinator.rounds.round import OpenRound
-from blockfed.server.coordinator.updates.guard_samples import record_samples
+from blockfed.server.coordinator.rules.example_threshold import find_smallest_cohorts
+from blockfed.server.coordinator.rules.guard_samples import record_samples
+from blockfed.server.coordinator.rules.optimizer_resets import clear_optimizer_state
+from blockfed.server.coordinator.rules.round import OpenRound
 
 logger = logging.getLogger(__name__)
 

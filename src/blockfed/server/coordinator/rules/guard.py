@@ -16,7 +16,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate, Ledger, Quantity
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
-from blockfed.server.coordinator.updates.guard_samples import (
+from blockfed.server.coordinator.rules.guard_samples import (
     BlockSamples,
     collect_samples,
     compute_min_site_count,

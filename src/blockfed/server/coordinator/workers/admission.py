@@ -20,7 +20,7 @@ from blockfed.model.layout import Layout
 from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.sites import POLL_SECONDS, Declaration, UpdateState
 from blockfed.protocol.workers import WorkerReport
-from blockfed.server.coordinator.updates.uploads import PendingUpload
+from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.workers.placement import Placement
 
 SLOW_UPLOAD_SECONDS = 10

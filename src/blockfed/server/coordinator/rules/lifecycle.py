@@ -12,9 +12,9 @@ from typing import TypeVar
 
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.protocol.sites import Completion, Declaration, Grant, UpdateState
-from blockfed.server.coordinator.state.acceptances import Acceptance
-from blockfed.server.coordinator.state.records import PersistedUpdate, RefusalRecord
-from blockfed.server.coordinator.updates.uploads import PendingUpload, UploadQueue
+from blockfed.server.coordinator.records import PersistedUpdate, RefusalRecord
+from blockfed.server.coordinator.rules.acceptances import Acceptance
+from blockfed.server.coordinator.rules.uploads import PendingUpload, UploadQueue
 
 Key = TypeVar("Key")
 Value = TypeVar("Value")

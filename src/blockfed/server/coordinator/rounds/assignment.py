@@ -16,10 +16,11 @@ from blockfed.protocol.workers import (
     ListAccumulators,
     WorkerInfo,
 )
-from blockfed.server.coordinator.context import Assignment, LeaderContext
-from blockfed.server.coordinator.rounds.voiding import discard_accumulators
-from blockfed.server.coordinator.updates.admission import Admission
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.voiding import discard_accumulators
+from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.balance import Balancer
+from blockfed.server.coordinator.workers.group import Assignment
 from blockfed.server.coordinator.workers.placement import Placement, place_chunks
 
 # A live worker registers again within this time, so waiting for it can save the round.
@@ -44,7 +45,7 @@ async def assign_chunks(
     """
     state_store, layout = context.state_store, context.layout.select_extensions(manifest.extensions)
     holders = await _locate_accumulators(context) if may_copy else None
-    workers = context.pool.list_eligible_workers()
+    workers = context.group.pool.list_eligible_workers()
     if not workers:
         return None
     if holders is None:
@@ -72,16 +73,18 @@ async def assign_chunks(
         )
 
     bytes_per_worker = 2 * layout.size / len(workers)
-    context.pool.sole_holder_ids = _list_sole_holders(placement, holders or {})
+    context.group.pool.sole_holder_ids = _list_sole_holders(placement, holders or {})
     try:
-        await context.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
+        await context.group.send_commands(
+            placement.workers, ASSIGN, build_command, bytes_per_worker
+        )
     finally:
-        context.pool.sole_holder_ids = set()
+        context.group.pool.sole_holder_ids = set()
     if placement != state_store.placement:
         await state_store.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
     admission = Admission(layout, placement, state_store.site_counts)
-    previous_balancer = context.assignment.balancer if context.assignment else None
+    previous_balancer = context.group.assignment.balancer if context.group.assignment else None
     balancer = Balancer(placement, get_monotonic_time(), previous_balancer)
     return Assignment(sequence_id, placement, admission, balancer)
 
@@ -121,13 +124,13 @@ async def _list_holders(context: LeaderContext) -> Holders:
         )
         timeout = context.federation.cluster.worker_timeout_seconds
         try:
-            reply = await context.pool.send_command(LIST_ACCUMULATORS, command, timeout)
+            reply = await context.group.pool.send_command(LIST_ACCUMULATORS, command, timeout)
         except RequestError:
             return
         for chunk_index in reply.chunk_indexes:
             holders[chunk_index].append(worker)
 
-    members = context.pool.list_responsive_members()
+    members = context.group.pool.list_responsive_members()
     await asyncio.gather(*(list_accumulators(member.info) for member in members))
     failure_counts = {member.info.worker_id: member.link_failure_count for member in members}
     for workers in holders.values():  # the first is the preferred source

@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Container, Iterable
 from typing import Literal
 
-MIN_ROUND_FRACTION = 0.5  # of the duration: a round skips a scheduled deadline that is nearer
+from blockfed.server.coordinator.records import MIN_ROUND_FRACTION
+
 MIN_EXTENSION_SECONDS = 10
 MAX_EXTENSION_SECONDS = 120
 MAX_EXTENSION_RESTARTS = 3  # for each cause

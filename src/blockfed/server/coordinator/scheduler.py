@@ -12,7 +12,7 @@ from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import GrantClaims
 from blockfed.security.grants import sign_grant
-from blockfed.server.coordinator.context import TICK_SECONDS, Assignment, LeaderContext
+from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.masking.masked_round import (
     find_envelope_faults,
     monitor_mask_service,
@@ -22,30 +22,28 @@ from blockfed.server.coordinator.masking.masked_round import (
 )
 from blockfed.server.coordinator.persistence.copies import run_repairs
 from blockfed.server.coordinator.persistence.replay import monitor_failed_replays, run_replays
+from blockfed.server.coordinator.rounds.assignment import assign_chunks
 from blockfed.server.coordinator.rounds.commit import (
     build_rollback,
     commit_candidate,
     finalize_round,
 )
 from blockfed.server.coordinator.rounds.extension import commit_extension
-from blockfed.server.coordinator.rounds.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.rounds.prefetch import CandidatePrefetcher
-from blockfed.server.coordinator.rounds.seal import RoundSnapshot, seal_round
-from blockfed.server.coordinator.rounds.voiding import refuse_revoked_sites
-from blockfed.server.coordinator.updates.admission import find_expired_uploads
+from blockfed.server.coordinator.rules.optimizer_resets import list_reset_blocks
+from blockfed.server.coordinator.rules.seal import RoundSnapshot, seal_round
+from blockfed.server.coordinator.rules.uploads import PendingUpload, claim_uploads, select_batch
 from blockfed.server.coordinator.updates.batch import run_batch
 from blockfed.server.coordinator.updates.compaction import run_compactions
 from blockfed.server.coordinator.updates.prepare import resume_uploads
-from blockfed.server.coordinator.updates.uploads import PendingUpload, claim_uploads, select_batch
-from blockfed.server.coordinator.workers.assignment import assign_chunks
+from blockfed.server.coordinator.voiding import refuse_revoked_sites
+from blockfed.server.coordinator.workers.admission import find_expired_uploads
+from blockfed.server.coordinator.workers.group import Assignment
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
 ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
-# Before accumulators that cannot be copied count as lost. Each machine adds one, as each attempt
-# may suspend only one.
-MAX_ASSIGNMENT_ATTEMPTS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -54,16 +52,13 @@ class RoundScheduler:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
         self._prefetcher = CandidatePrefetcher(context)
-        self._is_assignment_valid = False
-        self._assignment_attempt_count = 0
-        self._workers_seen_at = get_monotonic_time()
 
     async def run(self) -> NoReturn:
         """Lead until the term ends, which raises `LeadershipLostError`."""
         context = self._context
         try:
             await run_until_first(
-                context.pool.run(),
+                context.group.pool.run(),
                 self._run_steps(),
                 self._run_admission(),
                 run_replays(context),
@@ -92,9 +87,9 @@ class RoundScheduler:
     async def _recover_uploads(self) -> None:
         """Learn from the previous placement's workers which uploads are in progress."""
         context, placement = self._context, self._context.state_store.placement
-        context.pool.register_workers(placement.workers if placement else ())
+        context.group.pool.register_workers(placement.workers if placement else ())
         await context.scheduler_signal.wait_until(
-            lambda: all(member.report for member in context.pool.members.values()),
+            lambda: all(member.report for member in context.group.pool.members.values()),
             2 * context.federation.cluster.worker_timeout_seconds,
         )
         for upload in list(context.uploads.by_site.values()):  # its grant may have been withdrawn
@@ -172,10 +167,9 @@ class RoundScheduler:
             context.set_activity("the mask service to check a batch's envelopes")
             envelopes = {upload.site: upload.declaration.envelope for upload in batch}
             faults = await find_envelope_faults(context, envelopes)
-        self._is_assignment_valid = False  # stays so if a worker fails
         context.set_activity("the workers to fold a batch of updates")
-        await run_batch(context, assignment, batch, faults)
-        self._is_assignment_valid = True
+        with context.group.reassign_on_error():
+            await run_batch(context, assignment, batch, faults)
 
     def _dissolve_stalled_groups(self, now: float) -> None:
         """A member that does not resend its missing chunks must not exclude the others."""
@@ -230,16 +224,15 @@ class RoundScheduler:
         await commit_candidate(context, candidate, is_still_valid)
 
     async def _finalize_round(self, assignment: Assignment, sealed: RoundSnapshot) -> VersionRecord:
-        context, self._is_assignment_valid = self._context, False
+        context = self._context
         try:
-            candidate = await finalize_round(context, assignment, sealed)
+            with context.group.reassign_on_error():
+                return await finalize_round(context, assignment, sealed)
         except RequestError as error:
             if error.code is ErrorCode.NO_QUORUM and error.node and context.masks:
                 await context.masks.fetch_limits()  # raises if the service itself is down
-                context.pool.suspend_machine(error.node, str(error))
+                context.group.pool.suspend_machine(error.node, str(error))
             raise
-        self._is_assignment_valid = True
-        return candidate
 
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store
@@ -291,46 +284,44 @@ class RoundScheduler:
 
     async def _ensure_assignment(self) -> Assignment | None:
         """Return an assignment to exactly the eligible workers, or None if there is no worker."""
-        context, old = self._context, self._context.assignment
-        worker_ids = {worker.worker_id for worker in context.pool.list_eligible_workers()}
+        context, group = self._context, self._context.group
+        old = group.assignment
+        worker_ids = {worker.worker_id for worker in group.pool.list_eligible_workers()}
         weights = old.balancer.take_weights(get_monotonic_time()) if old else None
         if context.uploads.by_site or context.state_store.round.updates:
             weights = None  # a move would cost resent chunks, or copies of accumulators
-        is_current = old and self._is_assignment_valid and old.placement.worker_ids == worker_ids
-        if is_current and not weights:
-            self._workers_seen_at = get_monotonic_time()
-            return old
-        self._is_assignment_valid = False
-        new = None
         if worker_ids:
-            self._workers_seen_at = get_monotonic_time()
-            self._assignment_attempt_count += 1
-            machine_count = len({member.info.machine for member in context.pool.members.values()})
-            may_copy = self._assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS + machine_count
-            context.set_activity("the workers to take over chunks and their accumulators")
-            manifest = context.state_store.round.parent.manifest
-            new = await assign_chunks(context, manifest, weights, may_copy=may_copy)
-        self._assignment_attempt_count = 0
-        if new:
-            await resume_uploads(context, new)
-        else:
-            context.set_assignment(None)
-        self._is_assignment_valid = True
+            group.eligible_at = get_monotonic_time()
+        if group.is_assigned_to(worker_ids) and not weights:
+            return old
+        with group.reassign_on_error():
+            new = None
+            if worker_ids:
+                group.assignment_attempt_count += 1
+                context.set_activity("the workers to take over chunks and their accumulators")
+                manifest = context.state_store.round.parent.manifest
+                may_copy = group.may_copy_accumulators()
+                new = await assign_chunks(context, manifest, weights, may_copy=may_copy)
+            group.assignment_attempt_count = 0
+            if new:
+                await resume_uploads(context, new)
+            else:
+                context.set_assignment(None)
         return new
 
     async def _extend_model(self, actor: Peer, request: ExtendRequest) -> None:
         await self._prefetcher.cancel_vote()
-        self._is_assignment_valid = False  # stays so if the extension is not committed
         try:
-            await commit_extension(self._context, actor, request)
+            with self._context.group.reassign_on_error():
+                await commit_extension(self._context, actor, request)
         finally:
             self._context.set_extension_request(None)  # after a failure, the operator asks again
-        self._is_assignment_valid, self._prefetcher = True, CandidatePrefetcher(self._context)
+        self._prefetcher = CandidatePrefetcher(self._context)
 
     async def _wait_for_workers(self) -> None:
         context = self._context
         timeout = 2 * context.federation.cluster.worker_timeout_seconds
-        if get_monotonic_time() - self._workers_seen_at > timeout:
+        if get_monotonic_time() - context.group.eligible_at > timeout:
             raise LeadershipLostError("no worker is reachable; another replica may reach them")
         context.set_activity("a worker: none is reachable")
         await context.scheduler_signal.wait(TICK_SECONDS)
@@ -339,23 +330,23 @@ class RoundScheduler:
         while True:
             scaled_seconds = ADMISSION_SECONDS_PER_UPLOAD * len(self._context.uploads.by_site)
             await asyncio.sleep(max(ADMISSION_INTERVAL_SECONDS, scaled_seconds))
-            if self._context.assignment:
-                self._admit_uploads(self._context.assignment)
+            if self._context.group.assignment:
+                self._admit_uploads(self._context.group.assignment)
             self._prioritize_late_fold()
-            await self._context.admission_signal.wait(TICK_SECONDS)
+            await self._context.group.admission_signal.wait(TICK_SECONDS)
 
     def _prioritize_late_fold(self) -> None:
         """Throttle readers if the deadline passes during a fold, which blocks the next step."""
         context = self._context
-        is_late = context.open_batch_id and get_monotonic_time() >= context.schedule.deadline
+        is_late = context.group.open_batch_id and get_monotonic_time() >= context.schedule.deadline
         if is_late and not context.state_store.state.is_paused:
             context.set_closing(True)
 
     def _admit_uploads(self, assignment: Assignment) -> None:
         context, now, state = self._context, get_monotonic_time(), self._context.state_store.state
         uploads = context.uploads.by_site.values()
-        reports = [member.report for member in context.pool.members.values() if member.report]
-        use_disks = all(map(context.pool.has_usable_disk, assignment.placement.workers))
+        reports = [member.report for member in context.group.pool.members.values() if member.report]
+        use_disks = all(map(context.group.pool.has_usable_disk, assignment.placement.workers))
         for upload in assignment.admission.select_uploads(
             uploads, now, context.schedule.deadline - now, reports, use_disks=use_disks
         ):

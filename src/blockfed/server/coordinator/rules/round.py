@@ -28,12 +28,12 @@ from blockfed.protocol.sites import (
     select_refusal,
 )
 from blockfed.protocol.workers import LastBatchIds
-from blockfed.server.coordinator.rounds.metrics import average_training_metrics
-from blockfed.server.coordinator.state.acceptances import Acceptance
-from blockfed.server.coordinator.state.records import BatchRecord, ClusterState
-from blockfed.server.coordinator.updates.encodings import check_upload_encoding
-from blockfed.server.coordinator.updates.guard import OutlierFilter
-from blockfed.server.coordinator.updates.lifecycle import Event, UpdateTable
+from blockfed.server.coordinator.records import BatchRecord, ClusterState
+from blockfed.server.coordinator.rules.acceptances import Acceptance
+from blockfed.server.coordinator.rules.encodings import check_upload_encoding
+from blockfed.server.coordinator.rules.guard import OutlierFilter
+from blockfed.server.coordinator.rules.lifecycle import Event, UpdateTable
+from blockfed.server.coordinator.rules.metrics import average_training_metrics
 
 Norms = Mapping[str, float]  # by block
 

@@ -9,7 +9,7 @@ import math
 from blockfed.model.config import Settings
 from blockfed.model.ledger import HoldReason, Ledger
 from blockfed.protocol.masks import EnvelopeHeader, MaskLimits
-from blockfed.server.coordinator.rounds.round import OpenRound
+from blockfed.server.coordinator.rules.round import OpenRound
 
 MIN_CONSECUTIVE_HOLDS = 2  # a single hold may be due to which sites took part
 

@@ -8,7 +8,7 @@ from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state.records import BatchRecord
+from blockfed.server.coordinator.records import BatchRecord
 
 logger = logging.getLogger(__name__)
 

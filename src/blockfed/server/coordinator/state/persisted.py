@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 
 from blockfed.concurrency import Signal, run_to_completion
 from blockfed.protocol.sites import SequenceId
-from blockfed.server.coordinator.state.records import PersistedUpdate
+from blockfed.server.coordinator.records import PersistedUpdate
 from blockfed.server.coordinator.state.state_store import StateStore
 
 MAX_FAST_TRANSFERS = 64

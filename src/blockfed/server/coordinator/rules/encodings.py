@@ -8,7 +8,7 @@ from blockfed.model.layout import Layout
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.sites import Declaration, Refusal, build_refusal
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.state.records import ClusterState
+from blockfed.server.coordinator.records import ClusterState
 
 
 def check_upload_encoding(

@@ -8,7 +8,7 @@ from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.ledger import Ledger
 from blockfed.protocol.masks import encode_chunk_set
 from blockfed.protocol.workers import WorkerInfo
-from blockfed.server.coordinator.masking.wide_chunks import select_wide_chunks
+from blockfed.server.coordinator.rules.wide_chunks import select_wide_chunks
 from blockfed.server.coordinator.state.state_store import StateStore
 
 

@@ -1,0 +1,1 @@
+"""The decisions about updates and rounds. No module here does I/O."""

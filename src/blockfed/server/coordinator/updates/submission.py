@@ -1,0 +1,143 @@
+"""Takes a site's update from its declaration to its outcome."""
+
+from collections.abc import Collection
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import (
+    POLL_SECONDS,
+    Declaration,
+    Routing,
+    SubmitRequest,
+    UpdateState,
+    UpdateStatus,
+    UploadPlan,
+)
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.masking.masked_round import (
+    ensure_weight_capacity,
+    find_envelope_faults,
+)
+from blockfed.server.coordinator.rules.uploads import PendingUpload
+from blockfed.server.coordinator.workers.admission import ABSENT_SITE_SECONDS
+
+
+async def advance_update(
+    context: LeaderContext, site: SiteRecord, request: SubmitRequest
+) -> UpdateStatus:
+    state_store, declaration = context.state_store, request.declaration
+    fault, is_envelope_checked = request.fault, declaration.envelope is None
+    while (status := await state_store.look_up_update(site.name, declaration)) is None:
+        state_store.check_refusal_limit(site.name)
+        if context.masks and declaration.envelope and not state_store.weight_capacity.is_fixed:
+            await ensure_weight_capacity(context)
+            continue
+        if not (fault or state_store.check_declaration(site, declaration)):
+            upload = context.uploads.by_site.get(site.name)
+            if upload and upload.declaration == declaration:
+                return _advance_upload(context, upload, request)
+            if not _can_start_upload(context, site, declaration):
+                return UpdateStatus(state=UpdateState.WAITING)
+            if awaited_id := state_store.find_predecessor(site.name, declaration):
+                return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
+            if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
+                return _advance_upload(context, _start_upload(context, site, declaration), request)
+            faults = await find_envelope_faults(context, {site.name: declaration.envelope})
+            fault, is_envelope_checked = faults.get(site.name), True
+            continue
+        if upload := context.updates.get_update(site.name, declaration.update_id).upload:
+            if upload.completion:  # a refusal now would discard the whole fold
+                return UpdateStatus(state=UpdateState.COMPLETE)
+            context.updates.remove_upload(upload)
+        await state_store.refuse_declaration(site, declaration, fault)
+    if upload := context.updates.get_update(site.name, declaration.update_id).upload:
+        context.updates.remove_upload(upload)
+    return status
+
+
+def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Declaration) -> bool:
+    """A site's second update waits until its first is final, or abandoned by its process."""
+    open_round, other = context.state_store.round, context.uploads.by_site.get(site.name)
+    if other and not _can_replace_upload(other, declaration):
+        return False
+    if open_round.has_lost_updates and not open_round.has_sealed_update(site.name, declaration):
+        return False
+    return site.name not in open_round.updates
+
+
+def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool:
+    if declaration.base.number < upload.declaration.base.number:  # it can only count first
+        return not (upload.is_claimed or upload.group)
+    return not upload.completion and get_monotonic_time() - upload.active_at >= ABSENT_SITE_SECONDS
+
+
+def _start_upload(
+    context: LeaderContext, site: SiteRecord, declaration: Declaration
+) -> PendingUpload:
+    upload = PendingUpload(site.name, declaration, active_at=get_monotonic_time())
+    # In the first round of a term, it may have waited under other leaders since its base.
+    if (round_number := context.state_store.round.number) > context.first_round_number:
+        upload.declared_staleness = round_number - 1 - declaration.base.number
+    context.updates.start_upload(upload)
+    context.group.admission_signal.notify()
+    return upload
+
+
+def _is_confirmed(context: LeaderContext, site: str, declaration: Declaration) -> bool:
+    """Return whether the site may have exited, because the update was accepted or persisted."""
+    persisted = context.updates.get_update(site, declaration.update_id).persisted
+    return (
+        context.state_store.find_acceptance(site, declaration) is not None
+        or context.state_store.round.has_sealed_update(site, declaration)
+        or (persisted is not None and persisted.declaration == declaration)
+    )
+
+
+def _advance_upload(
+    context: LeaderContext, upload: PendingUpload, request: SubmitRequest
+) -> UpdateStatus:
+    now = get_monotonic_time()
+    upload.active_at = now + request.poll_seconds - POLL_SECONDS  # silent during a longer poll
+    upload.bytes_per_second = request.upload_bytes_per_second
+
+    if upload.grant is None or context.group.routing is None:
+        upload.is_confirmed = _is_confirmed(context, upload.site, upload.declaration)
+        return UpdateStatus(state=UpdateState.WAITING)
+    completion = request.completion
+    if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
+        context.completion_limiter.acquire_units(upload.site)
+        context.updates.complete_upload(upload, completion, now)
+        context.scheduler_signal.notify()
+    if upload.completion:
+        return UpdateStatus(state=UpdateState.COMPLETE)
+    # A stall check sets neither field. A different routing would make it abort the upload.
+    if request.wait_while or request.unreachable_workers:
+        upload.avoided_workers = context.avoided_workers[upload.site] = request.unreachable_workers
+    plan = UploadPlan(
+        grant=upload.grant,
+        routing=avoid_workers(context.group.routing, upload.avoided_workers),
+        is_resumed=upload.is_resumed,
+        feature_level=context.state_store.state.feature_level,
+    )
+    upload.is_resumed = True
+    return UpdateStatus(state=UpdateState.UPLOADING, plan=plan)
+
+
+def avoid_workers(routing: Routing, addresses: Collection[Address]) -> Routing:
+    """Spread the chunks of workers that only this site cannot reach over the others.
+
+    They stage them like an alternate. If their memory is full, the next plan has the owners again.
+    """
+    if not addresses:
+        return routing
+    reachable = [i for i, address in enumerate(routing.addresses) if address not in addresses]
+    if not reachable:
+        return routing
+    reachable_owners = set(reachable)
+    return routing.replace(
+        owners=tuple(
+            owner if owner in reachable_owners else reachable[index % len(reachable)]
+            for index, owner in enumerate(routing.owners)
+        )
+    )

@@ -1,0 +1,82 @@
+"""A set of workers among which every chunk has an owner. It knows no round and no etcd value."""
+
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.protocol.rpc import Call, Reply
+from blockfed.protocol.sites import Routing, SequenceId
+from blockfed.protocol.workers import AnyCommand, WorkerInfo
+from blockfed.server.coordinator.workers.admission import Admission
+from blockfed.server.coordinator.workers.balance import Balancer
+from blockfed.server.coordinator.workers.placement import Placement
+from blockfed.server.coordinator.workers.pool import WorkerPool
+
+# A command's timeout catches only a worker that is slow but still answers reconciles.
+COMMAND_TIMEOUT_SECONDS = 20
+MIN_COMMAND_BYTES_PER_SECOND = 20e6
+# Before accumulators that cannot be copied count as lost. Each machine adds one, as each attempt
+# may suspend only one.
+MAX_ASSIGNMENT_ATTEMPTS = 5
+
+
+@dataclass(frozen=True)
+class Assignment:
+    """A placement that every worker in it has acknowledged."""
+
+    id: SequenceId
+    placement: Placement
+    admission: Admission
+    balancer: Balancer
+
+
+class WorkerGroup:
+    def __init__(self, pool: WorkerPool) -> None:
+        self.pool = pool
+        self.assignment: Assignment | None = None
+        self.open_batch_id: SequenceId | None = None
+        self.admission_signal = Signal()  # an upload may be admissible
+        self.eligible_at = get_monotonic_time()  # when a worker was last known to be eligible
+        self.assignment_attempt_count = 0  # since the last success
+        self._is_assignment_valid = False
+
+    @property
+    def routing(self) -> Routing | None:
+        return self.assignment.placement.routing if self.assignment else None
+
+    def is_assigned_to(self, worker_ids: set[str]) -> bool:
+        assignment = self.assignment if self._is_assignment_valid else None
+        return assignment is not None and assignment.placement.worker_ids == worker_ids
+
+    def may_copy_accumulators(self) -> bool:
+        machine_count = len({member.info.machine for member in self.pool.members.values()})
+        return self.assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS + machine_count
+
+    @contextmanager
+    def reassign_on_error(self) -> Iterator[None]:
+        """Enclose commands whose failure leaves the state of a worker unknown."""
+        self._is_assignment_valid = False
+        yield
+        self._is_assignment_valid = True
+
+    @contextmanager
+    def open_batch(self, batch_id: SequenceId) -> Iterator[None]:
+        """Have the workers keep the accumulators of a batch that is not recorded yet."""
+        self.open_batch_id = batch_id
+        try:
+            yield
+        finally:
+            self.open_batch_id = None
+
+    async def send_commands(
+        self,
+        workers: Iterable[WorkerInfo],
+        endpoint: Call[AnyCommand, Reply],
+        build_command: Callable[[int, WorkerInfo], AnyCommand],
+        bytes_per_worker: float = 0,
+    ) -> list[Reply]:
+        """Send each worker `build_command(index, worker)`. The first failure ends all."""
+        timeout = COMMAND_TIMEOUT_SECONDS + bytes_per_worker / MIN_COMMAND_BYTES_PER_SECOND
+        commands = [build_command(index, worker) for index, worker in enumerate(workers)]
+        return await self.pool.send_commands(endpoint, commands, timeout)
