@@ -45,7 +45,7 @@ one expected failure of `test_feature_level.py`: a late worker after the restore
 
 | Find | Result |
 |---|---|
-| A pattern misses a tie's second name | Fixed: each pattern in `[model]` also applies through the aliases. |
+| A pattern misses a tie's second name | Fixed: each pattern in `[model]` also applies through the aliases. The first fix still refused a pattern that matched only a second name, and `model extend` ignored a new one. One function now matches for all of them. |
 | An absent site hides a failure from `--best` | Fixed by a stricter rule: an omission that decides must apply to every compared version. Site counts cannot show which site was absent. |
 | A key replacement deletes the best version | Fixed: while a site is revoked, the best versions by the ledgers' means are retained too. |
 | A new large site gets less weight than a smaller one | Open, for one round. Limiting it to the ordinary limit instead would give an inflated count 98% beside three equal sites. |

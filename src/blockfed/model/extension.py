@@ -15,7 +15,7 @@ from blockfed.model.schema import (
     TensorHeader,
     build_schema,
     format_names,
-    list_configured_tensors,
+    match_model_patterns,
 )
 
 APPEND_ONLY = "a running model can only gain new blocks"
@@ -39,7 +39,8 @@ def build_extension(
     if METADATA_KEY in merged_metadata:  # it replaces the detection by name for every tensor
         merged_metadata[METADATA_KEY] = json.dumps(_detect_tables(schema, headers, file_metadata))
     new = build_schema(config, all_headers, merged_metadata, schema.tensors)
-    _validate_existing_tensors(schema, new, headers, list_configured_tensors(config, all_headers))
+    configured = match_model_patterns(config, all_headers, merged_metadata)
+    _validate_existing_tensors(schema, new, headers, set().union(*configured.values()))
     existing_names = {block.name for block in schema.blocks}
     if not (blocks := tuple(b for b in config.blocks if b.name not in existing_names)):
         raise ConfigurationError("the running model already has every block of the configuration")

@@ -135,27 +135,19 @@ def build_schema(
     """
     metadata = dict(sorted((file_metadata or {}).items()))
     blocks_by_tensor = _assign_blocks(config, headers, metadata)
-    config = _add_tied_names(config, headers, metadata)
-    constant_names = set(
-        _match_patterns(config.model.constants, sorted(headers), "model.constants")
-    )
-    buffer_names = set(_match_patterns(config.model.buffers, sorted(headers), "model.buffers"))
-    patterns = config.model.parameters
-    declared_names = buffer_names.union(
-        _match_patterns(patterns, sorted(headers), "model.parameters")
-    )
+    configured = match_model_patterns(config, headers, metadata)
+    constant_names, buffer_names = configured["constants"], configured["buffers"]
+    declared_names = buffer_names | configured["parameters"]
     for name in headers.keys() - declared_names:
         if metadata.get(get_buffer_key(name)) == "true":
             buffer_names.add(name)
         elif is_extra_state(name):
             constant_names.add(name)
-    patterns = config.model.frozen_statistics
-    frozen_names = _match_patterns(patterns, sorted(headers), "model.frozen_statistics")
-    frozen_names = [name for name in frozen_names if not blocks_by_tensor[name].private]
+    frozen_names = [n for n in configured["frozen_statistics"] if not blocks_by_tensor[n].private]
     for pattern in DEFAULT_BUFFER_PATTERNS:
         buffer_names.update(fnmatch.filter(headers, pattern))
         constant_names.update(fnmatch.filter(frozen_names, pattern))
-    tables, trained_tables = _resolve_tables(config, headers, metadata)
+    tables, trained_tables = _resolve_tables(configured, headers, metadata)
     if names := trained_tables & constant_names:
         raise ConfigurationError(
             f"tensors {format_names(names)} are in both model.trained_tables and model.constants"
@@ -203,13 +195,15 @@ def build_schema(
     )
 
 
-def list_configured_tensors(config: FederationConfig, names: Collection[str]) -> set[str]:
-    """Return those of `names` that a pattern of `[model]` matches."""
-    sorted_names = sorted(names)
+def match_model_patterns(
+    config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
+) -> dict[str, set[str]]:
+    """Return the stored tensors that each key of `[model]` matches, by any name of a tie."""
+    aliases = _find_aliases(headers, metadata)
+    names = sorted([*headers, *aliases])
     return {
-        name
+        key: {aliases.get(name, name) for name in _match_patterns(patterns, names, f"model.{key}")}
         for key, patterns in config.model
-        for name in _match_patterns(patterns, sorted_names, f"model.{key}")
     }
 
 
@@ -247,20 +241,18 @@ def _get_shapes(headers: Mapping[str, TensorHeader]) -> Shapes:
 
 
 def _resolve_tables(
-    config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
+    configured: Mapping[str, set[str]],
+    headers: Mapping[str, TensorHeader],
+    metadata: Mapping[str, str],
 ) -> tuple[LookupTables, set[str]]:
     """Return all lookup tables, and the names of the trained ones."""
-    shapes, names = _get_shapes(headers), sorted(headers)
-    data_names, position_names, trained_names = (
-        set(_match_patterns(getattr(config.model, key), names, f"model.{key}"))
-        for key in ("lookup_tables", "position_tables", "trained_tables")
-    )
+    shapes, trained_names = _get_shapes(headers), configured["trained_tables"]
     detected = detect_tables(shapes, metadata)
     tables = (
         {name: infer_index_source(name) for name in trained_names}
         | select_large_tables(detected, shapes)
-        | dict.fromkeys(data_names, IndexSource.DATA)
-        | dict.fromkeys(position_names, IndexSource.POSITION)
+        | dict.fromkeys(configured["lookup_tables"], IndexSource.DATA)
+        | dict.fromkeys(configured["position_tables"], IndexSource.POSITION)
     )
     tables |= find_output_tables(detected | tables, shapes)
     return dict(sorted(tables.items())), trained_names
@@ -271,19 +263,6 @@ def _find_aliases(
 ) -> dict[str, str]:
     """For tied tensors, safetensors stores one name and maps the others to it in the metadata."""
     return {key: name for key, name in metadata.items() if name in headers and key not in headers}
-
-
-def _add_tied_names(
-    config: FederationConfig, headers: Mapping[str, TensorHeader], metadata: Mapping[str, str]
-) -> FederationConfig:
-    """Make a pattern in `[model]` that matches any name of a tie apply to the stored tensor."""
-    aliases, model = _find_aliases(headers, metadata), config.model
-    for key, patterns in config.model:
-        if isinstance(patterns, list | tuple):
-            names = {aliases[a] for pattern in patterns for a in fnmatch.filter(aliases, pattern)}
-            if names:
-                model = model.model_copy(update={key: type(patterns)([*patterns, *sorted(names)])})
-    return config.model_copy(update={"model": model})
 
 
 def _assign_blocks(
