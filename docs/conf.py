@@ -50,9 +50,11 @@ def extend_source(app, document_name, source):
     if document_name == root_doc:
         source[0] += build_navigation(source[0])
     elif document_name == JOURNAL_INDEX:
-        source[0] += format_toctree([":glob:", ":maxdepth: 1", "*"])
+        # A toctree would put every entry in every page's sidebar, which takes quadratic time.
+        names = sorted(name for name in app.env.found_docs if name.startswith("journal/"))
+        source[0] += "".join(f"\n- {{doc}}`/{name}`" for name in names if name != JOURNAL_INDEX)
     elif document_name.startswith("journal/"):  # a search must not find superseded designs
-        source[0] = "---\nno-search: true\n---\n" + source[0]
+        source[0] = "---\nno-search: true\norphan: true\n---\n" + source[0]
 
 
 def write_index_page(app, exception):

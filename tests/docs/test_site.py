@@ -26,6 +26,7 @@ def test_site_builds_with_every_public_name_and_a_search_index(tmp_path):
         for name in module.__all__:
             assert f'id="{module.__name__}.{name}"' in reference
     assert 'href="docs/tutorial.html"' in (tmp_path / "index.html").read_text()
+    assert 'href="transport.html"' in (tmp_path / "journal/README.html").read_text()
     assert '"docs/tutorial"' in (tmp_path / "searchindex.js").read_text()
 
 
