@@ -1,7 +1,8 @@
 """Measures the error and the size of masked updates in the second round of a local cluster.
 
 Usage: `python benchmarks/masked_precision.py SITE_COUNT [WEIGHT_CAPACITY]`. It also runs with
-release 0.3.1, without the second argument. Errors are relative root mean squares.
+release 0.3.1, without the second argument. Errors are relative root mean squares. The tolerance
+of a value is that of docs/simulation.md: half a step for each site, and float32 rounding.
 """
 
 import json
@@ -39,7 +40,7 @@ secure_aggregation = {{ enabled = true }}
 
 
 def submit_deltas(directory, round_index, generator):
-    """Return the exact deltas by tensor, and the uploaded bytes for each value by block."""
+    """Return the exact deltas by tensor, the uploaded bytes for each value by block, and W."""
     with Client(directory) as client:
         base, trained = client.fetch_version(timeout=TIMEOUT), {}
         for block, (_, *deviations) in BLOCKS.items():
@@ -50,14 +51,15 @@ def submit_deltas(directory, round_index, generator):
         client.submit_update(base, trained, counts, timeout=TIMEOUT)
         client.close(persist=False)
     (path,) = directory.glob("outbox/*.json")
-    sizes = json.loads(path.read_text())["sizes"]
+    entry = json.loads(path.read_text())
+    sizes, header = entry["sizes"], json.loads(entry["declaration"]["envelope"]["header_json"])
     block_bytes = np.reshape([sizes[key] for key in sorted(sizes, key=int)], (len(BLOCKS), -1))
     deltas = {
         name: values.astype(np.float64) - base.tensors[name] for name, values in trained.items()
     }
     for name in ("outbox", "cache"):
         shutil.rmtree(directory / name)
-    return deltas, block_bytes.sum(axis=1) / sum(SIZES.values())
+    return deltas, block_bytes.sum(axis=1) / sum(SIZES.values()), header["weight_capacity"]
 
 
 def measure_precision(directory, site_count, capacity=None):
@@ -73,20 +75,24 @@ def measure_precision(directory, site_count, capacity=None):
             cluster.operator.set_weight_capacity(capacity, TIMEOUT)
         for round_index in range(2):
             means, value_bytes = {name: np.zeros(len(v)) for name, v in values.items()}, 0
+            magnitudes = {name: np.zeros(len(v)) for name, v in values.items()}
             for site in sites:
-                deltas, site_bytes = submit_deltas(site, round_index, generator)
+                deltas, site_bytes, capacity = submit_deltas(site, round_index, generator)
                 value_bytes += site_bytes / site_count
                 for name, delta in deltas.items():
                     means[name] += delta / site_count
+                    magnitudes[name] += np.abs(delta) / site_count
             with Client(sites[0]) as client:
                 version = client.fetch_version(cluster.close_round(TIMEOUT), timeout=TIMEOUT)
                 bases, values = values, {n: v.astype("f8") for n, v in version.tensors.items()}
     for block, size in zip(BLOCKS, value_bytes, strict=True):
         name = f"{block}.{'bias' if block == 'small-bias' else 'weight'}"
-        error = np.linalg.norm(values[name] - bases[name] - means[name]) / np.linalg.norm(
-            means[name]
-        )
-        print(f"{site_count} {block}: error {error:.1e}, {size:.1f} B")
+        errors = np.abs(values[name] - bases[name] - means[name])
+        error = np.linalg.norm(errors) / np.linalg.norm(means[name])
+        step = capacity / (2**30 - 2**20 - 2**10) / (2**16 if size > 4.01 else 1)
+        roundoff = 2**-24 * (np.abs(values[name]) + 32 * magnitudes[name])
+        ratio = (errors / (step / 2 / BLOCKS[block][0] + roundoff)).max()
+        print(f"{site_count} {block}: error {error:.1e}, {size:.1f} B, {ratio:.2f} tolerances")
 
 
 if __name__ == "__main__":

@@ -32,14 +32,35 @@ At 400 sites W is unchanged, so that column shows rule 2 alone. The first two ro
 With `round set-capacity 65536`, three sites get the errors and the bytes of 0.3.1 in the first four rows, and 6.7e-6 (5) and 2.4e-4 (8) in the last two.
 An upgraded federation keeps its W. A chunk that cannot be wide, for its size or the staging budget, also has the coarser unit.
 
-## Options that were not built
+## Why the bold cells remain
+
+They are no wrong answer. The benchmark compares every value with the documented tolerance, half a step for each site plus float32 rounding.
+The largest error in any row was 0.97 of it with 3 sites, 0.92 with 14, and 0.86 with 50.
+
+**No complete fix exists.** A site of 0.3.1 rounds to a step of `max_delta * W / 2^46` before it masks, and no server can undo that. The same product is the range
+of the sum. So a constant scale with the range for 400 sites has the step of 400 sites. One of three must yield: the step of 0.3.1, growth without a pause, or sites of 0.3.1.
+
+[masked_fraction_options.py](alternatives/masked_fraction_options.py) models the options for three sites, with 100 examples and deltas of 1e-6. It reproduces both measured figures.
+The table has the committed version's error, relative to the mean delta, by the standard deviation of the weights. The benchmark's weights start at 0.
+
+| Option | Weights of 0 | 0.001 | 0.02 | Why not |
+|---|---|---|---|---|
+| No reserve in W, as in 0.3.1 | 2.7e-6 | 4.4e-5 | 8.7e-4 | From 49 sites at their limits, every block is held until the operator pauses and raises W. |
+| No reserve, and `max_delta` halves whenever W doubles | The same | | | The scale is constant, but 400 sites refuse deltas above 1/32. |
+| **The reserve** | 8.6e-5 | 9.7e-5 | 8.8e-4 | |
+| 2^21 fractions for each unit | 2.7e-6 | 4.4e-5 | 8.7e-4 | Over 1,000 members could overflow it. |
+| The same, with one site of 0.3.1, whose words the servers multiply by 32 | 5.0e-5 | 6.7e-5 | 8.8e-4 | The sum's low 5 bits are the new members' alone. For a single one, they showed whether a value was unchanged in 98.5% of cases, which names tokens. |
+| A third word | 2.5e-8 | 4.4e-5 | 8.7e-4 | 12 bytes for each value, and a third layout of outboxes and staged files. It is the one safe remedy for sums without a site of 0.3.1. |
+| Exact values from all but one site of 0.3.1 | 5.0e-5 | 6.7e-5 | 8.8e-4 | This bounds every format: still 18 times the error of 0.3.1. |
+
+The error is 5e-11 in absolute terms. At weights of 0.02, the version's own float32 rounding is ten times that, and no option gains more than about 1%.
+The loss therefore affects only tensors within about 0.001 of zero.
+
+## Other options, not built
 
 | Option | Reason |
 |---|---|
 | The leader's old rule alone | By calculation, 3 to 50 sites of 4,000 examples stay narrow, with 1.4e-4 instead of 4.4e-6 to 1.8e-5. |
-| 2^21 fractions for each unit | It would close the bold cells. But a site of 0.3.1 sends 2^16 into the same sum, and over 1,000 members could overflow it. |
-| A third word | 12 bytes for each value, against an absolute error of 5e-11. |
-| No reserve in W | The precision and the bytes of 0.3.1, but a growing federation must pause to raise W, or its blocks are held. |
 | Every chunk wide | A round of 100 sites took 1.7 to 1.8 times as long as in float32, and the target is 1.25. |
 | A site widens exactly the small tensor's chunks | My first design. The servers would learn which head or expert a site has hardly trained, which the mask should hide. |
 | A site widens the whole block | One bias with a vanishing gradient would double a trunk's upload in every round. |

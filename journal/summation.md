@@ -30,4 +30,16 @@ The last row, in `codec/summation.py`. Up to 512 terms, the bits and the cost ar
   would add 512 uncompensated terms to a large sum after each failover.
 - A compensated batch takes 1.6 to 1.7 ms more for each 2 MiB chunk, in three more passes. A fused C kernel was not tried.
 
-The tolerance remains statistical: 512 terms whose rounding errors all have one sign can exceed it.
+## An independent check
+
+The largest error of 2,048 values, in the same roundoffs, on inputs that the design was not chosen on:
+
+| Terms | 400, singly | 513, singly | 10,000, singly | In batches of 25 | Singly, with 14 failovers | In batches of 2,000 |
+|---|---|---|---|---|---|---|
+| Of one sign, with random weights | 18 | 22 | 1.5 | 1.7 | 4.0 | 17 |
+| Cauchy | 17 | 18 | 7.7 | 5.5 | 9.5 | **34** |
+| Identical values and weights | **100** | **127** | 8.1 | 11 | 10 | **496** |
+
+Magnitudes of 1e-36 and 1e22 behaved like the first row. So the compensation works, but the tolerance remains statistical: the rounding errors of n identical
+uncompensated terms have one sign, and reach n / 4 roundoffs. That is 6e-6 of the mean at 400 sites, as in 0.3.1. Compensating from 128 terms would bound it,
+at the cost in the first table's row for Kahan, for most of each round of 400 sites. That was not done.

@@ -116,3 +116,16 @@ def test_export_and_card_name_the_blocks_with_initial_values(cluster, clients, t
     assert result["untrained_blocks"] == expected_blocks
     assert "**Untrained blocks,**" in run_command(cluster, "version", "card")
     assert operator.list_untrained_blocks(operator.roll_back(0)) == all_blocks
+
+
+def test_best_version_outlasts_a_failover_during_a_key_replacement(cluster, clients):
+    operator = cluster.operator
+    first = commit_and_evaluate(cluster, clients, auc=[0.7, 0.7, 0.7, 1])
+    commit_and_evaluate(cluster, clients, auc=[0.8, 0.8, 0.8, 0.1])
+    cluster.close_round()
+    operator.revoke_site("d")
+    finalize_evaluations(cluster)
+
+    cluster.enroll_site("d")
+
+    assert operator.find_best_version("auc") == first
