@@ -1,3 +1,4 @@
+import compileall
 import gc
 import os
 import shutil
@@ -7,6 +8,11 @@ import pytest
 
 # On a busy machine, a thread pool makes the tests' tiny operations many times slower.
 os.environ["OMP_NUM_THREADS"] = "1"
+
+
+def pytest_configure(config):
+    """With PYTHONDONTWRITEBYTECODE, as in many containers, each node would compile the source."""
+    compileall.compile_dir(config.rootpath / "src", quiet=2)
 
 
 def pytest_collection_finish():
