@@ -271,7 +271,7 @@ def test_jobs_with_equal_seeds_send_different_noise(cluster, directory):
         ("os.replace", 2, 0, []),
         ("blockfed.torch.dp.sample_indexes", 3, 0, []),
         ("blockfed.site.privacy.budget.BudgetLedger.record_update", 3, 3, []),
-        ("blockfed.site.privacy.egress.append_record", 3, 3, []),
+        ("blockfed.site.submission.egress.append_record", 3, 3, []),
         ("blockfed.site.submission.upload.UpdateSender.wait_until_committed", 3, 3, [3]),
     ],
 )

@@ -15,13 +15,13 @@ from blockfed.protocol.sites import Declaration, select_refusal
 from blockfed.site.highest_version import read_highest_version
 from blockfed.site.pinned_profile import read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
-from blockfed.site.privacy.egress import EgressGuard, compute_payload_digest
 from blockfed.site.privacy.masking import check_masking_mode
 from blockfed.site.privacy.policy import read_policy
+from blockfed.site.submission.egress import EgressGuard, compute_payload_digest
 from blockfed.site.submission.outbox import Outbox
+from blockfed.site.submission.update_builder import UpdateBuilder
 from blockfed.site.updates.precision import list_precisions
 from blockfed.site.updates.tensor_summary import TensorSummary, summarize_tensors
-from blockfed.site.updates.update_builder import UpdateBuilder
 from blockfed.storage.temporary_directory import create_temporary_directory
 
 

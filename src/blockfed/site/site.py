@@ -30,16 +30,16 @@ from blockfed.site.attestation import read_attestation
 from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
-from blockfed.site.privacy.egress import EgressGuard
 from blockfed.site.privacy.masking import fetch_masking_parameters
 from blockfed.site.privacy.policy import PolicyError, read_policy, write_default_policy
 from blockfed.site.submission.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
+from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.submission.missing_base import create_base_error
 from blockfed.site.submission.outbox import Outbox, OutboxEntry
+from blockfed.site.submission.update_builder import UpdateBuilder
 from blockfed.site.updates.delta import DeltaEncoder
 from blockfed.site.updates.precision import PrecisionSelector, list_precisions
-from blockfed.site.updates.update_builder import UpdateBuilder
 from blockfed.transport.leader import LeaderClient
 
 FAULT_REPORT_TIMEOUT_SECONDS = 5

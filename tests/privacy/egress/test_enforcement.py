@@ -11,8 +11,8 @@ from blockfed import BlockfedError, Client, ConfigurationError, PolicyError, Upd
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.sites import GET_PROFILE, SUBMIT_UPDATE
-from blockfed.site.privacy.egress import compute_payload_digest
 from blockfed.site.privacy.policy import DEFAULT_POLICY, PolicyFile
+from blockfed.site.submission.egress import compute_payload_digest
 from blockfed.torch import join_continuously, join_federation
 from tests.privacy.egress.conftest import Capture
 from tests.privacy.egress.support import (

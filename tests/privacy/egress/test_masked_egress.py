@@ -6,7 +6,7 @@ import pytest
 from blockfed import Client, DryRun, PolicyError
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.protocol.sites import GET_MASKING_PARAMETERS, GET_PROFILE
-from blockfed.site.privacy.egress import compute_payload_digest
+from blockfed.site.submission.egress import compute_payload_digest
 from tests.privacy.egress import support
 from tests.privacy.egress.conftest import Capture
 from tests.privacy.egress.support import TIMEOUT, read_records, shift_tensors, submit_update

@@ -30,7 +30,6 @@ from blockfed.protocol.sites import (
 )
 from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.pinned_profile import SchemaChangeError
-from blockfed.site.privacy.egress import EgressGuard
 from blockfed.site.privacy.egress_log import EgressLogError
 from blockfed.site.privacy.masked_update_ids import (
     is_update_id_assigned,
@@ -38,6 +37,7 @@ from blockfed.site.privacy.masked_update_ids import (
     replace_update_id,
 )
 from blockfed.site.privacy.policy import PolicyError
+from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.submission.outbox import (
     CorruptOutboxError,
     Outbox,
