@@ -11,6 +11,7 @@ from blockfed.concurrency import cancel_tasks
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.server.metadata import divergence, gateway, peers, startup
+from blockfed.server.metadata.divergence import remove_unconfirmed_members
 from blockfed.server.metadata.etcd import EtcdStore
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
 from blockfed.server.metadata.member import MemberSupervisor
@@ -26,7 +27,7 @@ known_issue = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs
 async def accept_loss(cluster, names):
     for name in names:
         cluster.supervisors[name].disk_evidence.record_accepted_loss(1)
-    await retry_until_available(lambda: cluster.supervisors["a"].remove_divergent_members(1, 3))
+    await retry_until_available(lambda: cluster.supervisors["a"].remove_divergent_members(1))
 
 
 async def accept_forks(cluster, names, divergent_names):
@@ -111,8 +112,11 @@ def test_supervisor_without_a_running_voter_permits_no_removal(tmp_path, monkeyp
 
         monkeypatch.setattr(supervisor._peers, "_exchange_identity", exchange_without_b)
         cluster.supervisors["c"]._peers.gateway = None  # as while its etcd is stopped
+        monkeypatch.setattr(supervisor._peers, "compare_state", AsyncMock(return_value=True))
 
-        removal = asyncio.create_task(supervisor.remove_divergent_members(None, 2))
+        removal = asyncio.create_task(
+            remove_unconfirmed_members("a", supervisor._peers, 0, must_wait_for_absent=False)
+        )
         await wait_until_async(lambda: removal.done() or exchange_counts["b"] > 10)
         await cancel_tasks([removal])
 
@@ -132,7 +136,7 @@ def test_member_that_is_briefly_absent_during_a_suspension_keeps_its_vote(tmp_pa
         monkeypatch.setattr(supervisor._peers, "compare_state", compare_state)
 
         removal = asyncio.create_task(
-            retry_until_available(lambda: supervisor.remove_divergent_members(None, 3))
+            retry_until_available(lambda: supervisor.remove_divergent_members(None))
         )
         await wait_until_async(lambda: removal.done() or compare_state.await_count > 2)
         cluster.start("c")
@@ -180,7 +184,7 @@ def test_member_that_returns_before_a_suspension_loses_its_vote(tmp_path, monkey
 
         supervisor = cluster.supervisors["a"]
         old_ids = await list_member_ids(cluster)
-        await retry_until_available(lambda: supervisor.remove_divergent_members(None, 3))
+        await retry_until_available(lambda: supervisor.remove_divergent_members(None))
 
         new_ids = await list_member_ids(cluster)
         assert [name for name in "abc" if old_ids[name] != new_ids.get(name)] == ["c"]
