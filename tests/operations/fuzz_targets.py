@@ -50,6 +50,8 @@ INVITATION = Invitation(
 class MemoryStream:
     """The part of `TlsStream` that an `RequestHandler` uses."""
 
+    is_turn_over, transferred_bytes = False, 0
+
     def __init__(self, content):
         self.content, self.output = bytearray(content), bytearray()
 
@@ -62,15 +64,15 @@ class MemoryStream:
     async def read_into(self, buffer):
         buffer[:] = self.take_bytes(len(buffer))
 
-    async def read_until(self, delimiter, description):
-        index = self.content.find(delimiter)
+    async def read_until(self, delimiter, description, start=0):
+        index = self.content.find(delimiter, start)
         return self.take_bytes(index + len(delimiter) if index >= 0 else -1)
 
     async def write(self, prefix=b"", payload=b""):
         self.output += prefix + bytes(payload)
 
-    async def yield_if_due(self):
-        pass
+    def take_buffered_bytes(self, size):
+        return self.take_bytes(size) if size <= len(self.content) else b""
 
     def read_statistics(self):
         return None

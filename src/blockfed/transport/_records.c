@@ -183,10 +183,10 @@ static PyObject *receive_into(PyObject *module, PyObject *arguments) {
                           &connection.outgoing_bio, &connection.descriptor, &connection.wait_seconds,
                           &output))
         return NULL;
-    Reception reception;
-    Py_BEGIN_ALLOW_THREADS
-    reception = receive_records(connection, output, thread_scratch);
-    Py_END_ALLOW_THREADS
+    /* A header takes microseconds and never waits, whereas a busy thread keeps the GIL for longer. */
+    PyThreadState *thread_state = output.len > RECORD_BYTES ? PyEval_SaveThread() : NULL;
+    Reception reception = receive_records(connection, output, thread_scratch);
+    if (thread_state) PyEval_RestoreThread(thread_state);
     PyBuffer_Release(&output);
     return Py_BuildValue("nii", reception.size, reception.ssl_result, reception.socket_error);
 }

@@ -11,6 +11,8 @@ from functools import cache
 from pathlib import Path
 
 OLDEST_GENERATION = 2
+# Most requests then end before a collection examines them. Full ones are as frequent as by default.
+THRESHOLDS = (20_000, 1, 1)
 SAMPLE_SECONDS = 1
 MAX_IDLE_CPU_FRACTION = 0.3
 MIN_INTERVAL_SECONDS = 10
@@ -50,6 +52,7 @@ def defer_full_collections() -> None:
                 block_count = max(sys.getallocatedblocks(), 1)  # 0 with PYTHONMALLOC=malloc
                 seconds_per_block = (time.thread_time() - started_at) / block_count
 
+    gc.set_threshold(*THRESHOLDS)
     gc.callbacks.append(freeze_survivors)
     threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()
 

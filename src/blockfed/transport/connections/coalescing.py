@@ -23,7 +23,7 @@ class ReadCoalescer:
 
     def record_read(self, received_size: int, missing_size: int) -> None:
         """Call this after each read of a payload that still lacks `missing_size` bytes."""
-        if self._watermark == 1 and received_size >= MAX_WATERMARK_BYTES:
+        if self._watermark == 1 and (received_size >= MAX_WATERMARK_BYTES or not missing_size):
             return  # a backlogged reader needs no further system calls
         # The session may already hold most of one record.
         self._set_watermark(max(1, min(missing_size - RECORD_BYTES, MAX_WATERMARK_BYTES)))

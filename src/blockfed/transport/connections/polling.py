@@ -29,6 +29,8 @@ class SocketWaiter:
         self._poller: _Poller | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._attempt: Attempt | None = None
+        self._callback: Callable[[], object] | None = None
+        self._timeout: float | None = None
 
     def repeat_attempt(
         self, attempt: Attempt, timeout: float | None, is_low_priority: bool
@@ -37,33 +39,42 @@ class SocketWaiter:
         self._attempt, self._timeout, self._ready_at = attempt, timeout, self._loop.time()
         self._result: asyncio.Future[bool] = self._loop.create_future()
         if self._poller is None or self._poller.is_low_priority != is_low_priority:
-            self._unregister_socket()
-            key = self._loop, is_low_priority
-            self._poller = _pollers.get(key) or _Poller(*key)
-            self._poller.add_waiter(self)
+            self._register_socket(is_low_priority)
         if timeout is not None and not (
             self._timer and self._timer.when() <= self._ready_at + timeout
         ):
             self._start_timer(self._ready_at + timeout)
         return self._result
 
+    def set_callback(self, callback: Callable[[], object] | None) -> None:
+        """Between two operations, call `callback` once when the socket is ready."""
+        self._callback = callback
+        # The queue of the low priority may still list a socket that is no longer ready.
+        if callback and (self._poller is None or self._poller.is_low_priority):
+            self._register_socket(is_low_priority=False)
+
     def close(self) -> None:
         self._unregister_socket()
         if self._timer:
             self._timer.cancel()
-        self._attempt = self._timer = None
+        self._attempt = self._callback = self._timer = None
         self._result = self._loop.create_future()  # a failed one's traceback refers to `self`
 
     def is_stalled(self, seconds: float) -> bool:
         """Return whether an operation has waited that long for the peer, and not for its turn."""
         return (
             self._poller is not None
+            and self._attempt is not None
             and not self._result.done()
             and self._loop.time() - self._ready_at >= seconds
             and (self.descriptor, self.event) not in self._poller.list_ready_keys()
         )
 
     def handle_readiness(self) -> None:
+        if callback := self._callback:
+            self._callback = None
+            callback()
+            return
         if self._attempt is None or self._result.done():
             self._unregister_socket()
             return
@@ -74,6 +85,12 @@ class SocketWaiter:
         except Exception as error:
             self._result.set_exception(error)
         self._ready_at = self._loop.time()
+
+    def _register_socket(self, is_low_priority: bool) -> None:
+        self._unregister_socket()
+        key = self._loop, is_low_priority
+        self._poller = _pollers.get(key) or _Poller(*key)
+        self._poller.add_waiter(self)
 
     def _unregister_socket(self) -> None:
         if self._poller:

@@ -40,7 +40,7 @@ from blockfed.transport.sockets import (
     restart_bandwidth_probing,
 )
 
-READ_AHEAD_BYTES = 1024
+READ_AHEAD_BYTES = 2048  # enough for a head and its message
 TURN_BYTES = 1 << 20
 READS_PER_TURN = 32  # tiny HTTP chunks or frames must not hold the event loop
 MAX_HANDSHAKE_BYTES = 16 << 10  # of ciphertext; a client sends about 3 KiB
@@ -64,6 +64,7 @@ class TlsStream:
         self.timeout = timeout  # in seconds, for each wait on the socket
         self.is_low_priority = False  # whether to queue behind other bulk transfers
         self.is_broken = False
+        self.is_turn_over = False  # if so, `wait_for_turn` must precede the next frame
         self.transferred_bytes = 0  # of payload, in both directions
         self.cpu_budget: CpuBudget | None = None  # reads and waits pause while it is exhausted
         self.server: Peer | None = None  # set by a client after the handshake
@@ -74,8 +75,8 @@ class TlsStream:
         self._reader = SocketWaiter(connection.fileno(), EVENT_READ)
         self._writer = SocketWaiter(connection.fileno(), EVENT_WRITE)
         self._coalescer = ReadCoalescer(connection)
-        self._plaintext = bytearray()
-        self._turn_start_bytes = 0
+        self._plaintext = b""
+        self._turn_end_bytes = TURN_BYTES
         self._read_count = 0  # since the last wait
         self._handshake_size = 0
         self._progressed_at = -math.inf
@@ -104,10 +105,10 @@ class TlsStream:
 
     async def read_into(self, buffer: memoryview) -> None:
         """Fill `buffer`."""
-        await self._start_read()
+        if self._count_read():
+            await self._pause_reading()
         offset = min(len(buffer), len(self._plaintext))
-        buffer[:offset] = self._plaintext[:offset]
-        del self._plaintext[:offset]
+        buffer[:offset], self._plaintext = self._plaintext[:offset], self._plaintext[offset:]
 
         def receive_payload() -> bool:
             nonlocal offset
@@ -121,31 +122,46 @@ class TlsStream:
         ):
             await self._repeat_attempt(self._reader, receive_payload, self.timeout)
 
-    async def read_until(self, delimiter: bytes, description: str) -> bytes:
-        """Return the bytes up to and including `delimiter`, which must come within a record."""
-        await self._start_read()
-        while (index := self._plaintext.find(delimiter)) < 0:
+    def take_buffered_bytes(self, size: int) -> bytes:
+        """Return the next `size` bytes, or none if the caller must await `read_into` for them."""
+        if size > len(self._plaintext) or self._read_count >= READS_PER_TURN:
+            return b""
+        self._read_count += 1
+        content, self._plaintext = self._plaintext[:size], self._plaintext[size:]
+        return content
+
+    async def read_until(self, delimiter: bytes, description: str, start: int = 0) -> bytes:
+        """Return the bytes through the first `delimiter` from offset `start`, within a record."""
+        if self._count_read():
+            await self._pause_reading()
+        while (index := self._plaintext.find(delimiter, start)) < 0:
             if len(self._plaintext) > RECORD_BYTES:
                 detail = f"{description} is above the limit of {RECORD_BYTES} bytes"
                 raise RequestError(ErrorCode.TOO_LARGE, detail)
             if len(self._plaintext) >= READ_AHEAD_BYTES:  # a long line must not hold the loop
                 await asyncio.sleep(0)
-            await self._extend_plaintext(self.timeout)
-        content = bytes(self._plaintext[: index + len(delimiter)])
-        del self._plaintext[: len(content)]
+            if not self._receive_plaintext():
+                await self._repeat_attempt(self._reader, self._receive_plaintext, self.timeout)
+        size = index + len(delimiter)
+        content, self._plaintext = self._plaintext[:size], self._plaintext[size:]
         return content
 
-    async def wait_for_data(self) -> None:
-        """Wait, without a timeout, until a read would make progress."""
-        if not self._plaintext:
-            await self._extend_plaintext(None)
+    def has_buffered_data(self) -> bool:
+        return bool(self._plaintext)
+
+    async def wait_for_data(self, timeout: float | None = None) -> None:
+        """Wait until a read would make progress. Other tasks run even if it would at once."""
+        if self._plaintext or self._receive_plaintext():
+            await asyncio.sleep(0)
+        else:
+            await self._repeat_attempt(self._reader, self._receive_plaintext, timeout)
 
     async def skip_prefix(self, prefix: bytes) -> bool:
         """Wait, without a timeout, until it is known whether `prefix` is next. Consume it if so."""
         while len(self._plaintext) < len(prefix) and prefix.startswith(self._plaintext):
-            await self._extend_plaintext(None)
+            await self.wait_for_data()
         if is_next := self._plaintext.startswith(prefix):
-            del self._plaintext[: len(prefix)]
+            self._plaintext = self._plaintext[len(prefix) :]
         return is_next
 
     def restart_timeout(self) -> None:
@@ -172,11 +188,10 @@ class TlsStream:
             self.shut_down(socket.SHUT_WR)  # nothing may follow a partial record
             raise
 
-    async def yield_if_due(self) -> None:
-        """Let other tasks run once a turn's bytes have moved. Call this between frames."""
-        if self.transferred_bytes - self._turn_start_bytes >= TURN_BYTES:
-            await (TRANSFER_QUEUE.acquire_slot() if self.is_low_priority else asyncio.sleep(0))
-            self._turn_start_bytes = self.transferred_bytes
+    async def wait_for_turn(self) -> None:
+        """Let other tasks run."""
+        await (TRANSFER_QUEUE.acquire_slot() if self.is_low_priority else asyncio.sleep(0))
+        self._start_turn()
 
     def allow_blocking(self, seconds: float) -> None:
         """Let each native read or write block the event loop for `seconds`, without the GIL."""
@@ -197,15 +212,10 @@ class TlsStream:
 
     def start_watching(self, callback: Callable[[], object]) -> None:
         """Call `callback` once if the peer, which is expected to be silent, sends or closes."""
-
-        def handle_input() -> None:
-            self.stop_watching()
-            callback()
-
-        self._loop.add_reader(self._socket.fileno(), handle_input)
+        self._reader.set_callback(callback)
 
     def stop_watching(self) -> None:
-        self._loop.remove_reader(self._socket.fileno())
+        self._reader.set_callback(None)
 
     async def discard_input(self) -> None:
         """Read until the peer closes. A close with unread input could discard the last reply."""
@@ -221,23 +231,31 @@ class TlsStream:
 
     def close(self) -> None:
         if self._socket.fileno() >= 0:
-            self.stop_watching()
             self._coalescer.reset_watermark()
             self._reader.close()
             self._writer.close()
             self.shut_down()  # a process that was forked without Python's hooks has a copy
             self._socket.close()
 
-    async def _start_read(self) -> None:
+    def _start_turn(self) -> None:
+        self._turn_end_bytes = self.transferred_bytes + TURN_BYTES
+        self.is_turn_over, self._read_count = False, 0
+
+    def _count_read(self) -> bool:
+        """Return whether `_pause_reading` must precede this read."""
         self._read_count += 1
-        if self._read_count > READS_PER_TURN:
-            self._read_count = 0
-            await asyncio.sleep(0)
+        budget = self.cpu_budget
+        return self._read_count > READS_PER_TURN or (budget is not None and budget.is_exhausted)
+
+    async def _pause_reading(self) -> None:
+        self._read_count = 0
+        await asyncio.sleep(0)
         if self.cpu_budget:
             await self.cpu_budget.wait_until_available()
 
     def _count_payload(self, size: int) -> None:
         self.transferred_bytes += size
+        self.is_turn_over = self.transferred_bytes >= self._turn_end_bytes
         if self.cpu_budget:
             self.cpu_budget.credit_bytes(size)
 
@@ -252,16 +270,10 @@ class TlsStream:
         self._count_payload(size)
         return size
 
-    async def _extend_plaintext(self, timeout: float | None) -> None:
-        buffer = memoryview(bytearray(READ_AHEAD_BYTES))
-
-        def receive_plaintext() -> bool:
-            size = self._receive_into(buffer)
-            self._plaintext += buffer[:size]
-            return size > 0
-
-        if not receive_plaintext():
-            await self._repeat_attempt(self._reader, receive_plaintext, timeout)
+    def _receive_plaintext(self) -> bool:
+        size = self._receive_into(buffer := memoryview(bytearray(READ_AHEAD_BYTES)))
+        self._plaintext += buffer[:size]
+        return size > 0
 
     async def _receive_handshake(self) -> bytes:
         if self._handshake_size >= MAX_HANDSHAKE_BYTES:
@@ -305,7 +317,7 @@ class TlsStream:
                 wait_seconds = self._extend_timeout(timeout or 0)
             if budget:
                 await budget.wait_until_available()
-        self._turn_start_bytes, self._read_count = self.transferred_bytes, 0
+        self._start_turn()
 
     def _extend_timeout(self, timeout: float) -> float:
         """Return what remains of `timeout` while the send buffer drains into a slow link."""

@@ -1,33 +1,15 @@
-"""HTTP/1.1 messages on a `TlsStream`. h11 parses the heads; it would copy the bodies."""
+"""The bodies of HTTP/1.1 messages on a `TlsStream`. h11 would copy them."""
 
 import re
 from collections.abc import Callable
 
-import h11
-
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.transport.connections.session import allocate_buffer
 from blockfed.transport.connections.stream import TlsStream
+from blockfed.transport.http.heads import Head
 
-Head = h11.Request | h11.InformationalResponse | h11.Response
-
-MAX_HEADER_COUNT = 100
 LAST_CHUNK = b"0\r\n\r\n"
 CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]{1,16})(;.*)?\r\n")
-
-
-async def read_head(stream: TlsStream, parser: h11.Connection) -> Head:
-    content = await stream.read_until(b"\r\n\r\n", "the HTTP head")
-    if content.count(b"\n") > MAX_HEADER_COUNT + 2:
-        detail = f"the HTTP head is above the limit of {MAX_HEADER_COUNT} headers"
-        raise RequestError(ErrorCode.TOO_LARGE, detail)
-    parser.receive_data(content)
-    try:
-        head = parser.next_event()
-    except h11.RemoteProtocolError as error:
-        raise RequestError(ErrorCode.BAD_REQUEST, f"invalid HTTP head: {error}") from None
-    if not isinstance(head, Head) or head.http_version != b"1.1":
-        raise RequestError(ErrorCode.BAD_REQUEST, "the HTTP version must be 1.1")
-    return head
 
 
 class BodyWriter:
@@ -42,7 +24,8 @@ class BodyWriter:
         prefix = b"%b%x\r\n%b" % (self._prefix, len(header) + len(payload), header)
         self._prefix, self.has_started = b"\r\n", True
         await self.stream.write(prefix, payload)
-        await self.stream.yield_if_due()
+        if self.stream.is_turn_over:
+            await self.stream.wait_for_turn()
 
     async def finish_body(self) -> None:
         await self.stream.write(self._prefix + LAST_CHUNK)
@@ -52,12 +35,12 @@ class BodyReader:
     """Reads the body that follows `head`, and calls `on_end` when it reaches the end."""
 
     def __init__(self, stream: TlsStream, head: Head, on_end: Callable[[], None]) -> None:
-        headers = dict(head.headers)
+        headers = head.headers
         self.stream = stream
         self.is_finished = False
         self._on_end = on_end
         self._is_chunked = b"transfer-encoding" in headers  # h11 refuses every other encoding
-        self._chunk_count = 0
+        self._line_start = 0  # from the second chunk on, a CRLF precedes the size
         self._segment_size = 0 if self._is_chunked else int(headers.get(b"content-length", 0))
 
     async def read_segment_size(self) -> int:
@@ -81,18 +64,28 @@ class BodyReader:
             self._segment_size -= size
             offset += size
 
-    async def _read_chunk_size(self) -> int:
-        if self._chunk_count:
-            await self._read_empty_line()
-        self._chunk_count += 1
-        line = await self.stream.read_until(b"\r\n", "an HTTP chunk size")
-        if not (match := CHUNK_SIZE_LINE.fullmatch(line)):
-            raise RequestError(ErrorCode.BAD_REQUEST, f"invalid HTTP chunk size {line!r:.80}")
-        if not (size := int(match[1], 16)):
-            await self._read_empty_line()
-        return size
+    async def read_bytes(self, size: int, description: str) -> bytes:
+        """Like `read_into`, and faster for a few bytes that have already arrived."""
+        if size <= self._segment_size and (content := self.stream.take_buffered_bytes(size)):
+            self._segment_size -= size
+            return content
+        await self.read_into(buffer := allocate_buffer(size), description)
+        return bytes(buffer)
 
-    async def _read_empty_line(self) -> None:
-        if (line := await self.stream.read_until(b"\r\n", "the end of an HTTP chunk")) != b"\r\n":
-            detail = f"unexpected {line!r:.80} after an HTTP chunk"
+    async def _read_chunk_size(self) -> int:
+        start, self._line_start = self._line_start, 2
+        line = await self.stream.read_until(b"\r\n", "an HTTP chunk size", start // 2)
+        if start and not line.startswith(b"\r\n"):
+            raise _create_chunk_end_error(line)
+        if not (match := CHUNK_SIZE_LINE.fullmatch(line, start)):
+            detail = f"invalid HTTP chunk size {line[start:]!r:.80}"
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        if size := int(match[1], 16):
+            return size
+        if (line := await self.stream.read_until(b"\r\n", "the end of an HTTP chunk")) != b"\r\n":
+            raise _create_chunk_end_error(line)
+        return 0
+
+
+def _create_chunk_end_error(line: bytes) -> RequestError:
+    return RequestError(ErrorCode.BAD_REQUEST, f"unexpected {line!r:.80} after an HTTP chunk")

@@ -5,7 +5,6 @@ from collections.abc import AsyncIterable, AsyncIterator
 from contextlib import asynccontextmanager, nullcontext, suppress
 from typing import NamedTuple, Self
 
-import h11
 from cryptography import x509
 from pydantic import Field
 
@@ -34,7 +33,8 @@ from blockfed.transport.connections.connector import (
 )
 from blockfed.transport.connections.stream import ConnectionLostError, TlsStream
 from blockfed.transport.http import framing
-from blockfed.transport.http.body import BodyReader, Head, read_head
+from blockfed.transport.http.body import BodyReader
+from blockfed.transport.http.heads import Head, read_head
 from blockfed.transport.http.pool import ConnectionPool, PollEvictedError
 from blockfed.transport.http.upload_body import UploadBody
 from blockfed.transport.http.upload_progress import PROGRESS_HEADER
@@ -48,7 +48,7 @@ MAX_REPLY_BYTES = 1 << 30
 MIN_POLL_DELAY_SECONDS = 0.25  # after an eviction; it doubles with each further one
 MAX_POLL_DELAY_SECONDS = 4
 # The interim reply exposes a dead pooled connection while the body can still be repeated.
-UPLOAD_HEADERS = [("Transfer-Encoding", "chunked"), ("Expect", "100-continue")]
+UPLOAD_HEADERS = "Transfer-Encoding: chunked\r\nExpect: 100-continue\r\n"
 
 
 class OutgoingRelayRequest(RelayRequest):
@@ -165,7 +165,7 @@ class HttpNetwork:
         framing.check_size(description, len(message), endpoint.max_request_bytes)
         policy = _select_slot_policy(endpoint, request, reserved_seconds)
         upload = None if frames is None else UploadBody(message, frames)
-        stream, parser, head = await self._start_request(
+        stream, head = await self._start_request(
             address, endpoint, upload or message, timeout, policy
         )
         body = None
@@ -173,13 +173,13 @@ class HttpNetwork:
             if not isinstance(endpoint, Call):
                 self._configure_transfer(stream)
             is_sent = upload is None
-            if upload and isinstance(head, h11.InformationalResponse):
+            if upload and head.is_interim:
                 is_sent = await upload.send_remainder(stream)
-                while isinstance(head, h11.InformationalResponse):
-                    head = await read_head(stream, parser)
+                while head.is_interim:
+                    head = await read_head(stream, is_reply=True)
             check_server_version(address, head)
             body = BodyReader(stream, head, on_end=lambda: None)
-            if not (isinstance(head, h11.Response) and head.status_code == 200):
+            if head.status != 200:
                 content = await framing.read_whole_body(body, "an error", framing.MAX_ERROR_BYTES)
                 error = framing.decode_error(content)
                 is_forbidden = error.code is ErrorCode.FORBIDDEN and endpoint != RENEW_CERTIFICATE
@@ -189,7 +189,7 @@ class HttpNetwork:
             yield body
         finally:
             is_finished = body is not None and body.is_finished and is_sent
-            is_closing = (b"connection", b"close") in head.headers
+            is_closing = head.headers.get(b"connection") == b"close"
             self.pool.release_stream(address, stream, is_finished and not is_closing)
 
     async def _start_request(
@@ -199,7 +199,7 @@ class HttpNetwork:
         content: bytes | UploadBody,
         timeout: float,
         policy: _SlotPolicy,
-    ) -> tuple[TlsStream, h11.Connection, Head]:
+    ) -> tuple[TlsStream, Head]:
         """Send all but the remainder of an upload, and read the first head of the reply.
 
         A pooled connection may have died while idle. Then the request goes to a new one.
@@ -228,18 +228,19 @@ class HttpNetwork:
         endpoint: Endpoint[Request],
         content: bytes | UploadBody,
         policy: _SlotPolicy,
-    ) -> tuple[TlsStream, h11.Connection, Head]:
-        headers = [("Host", get_server_name(address))]
+    ) -> tuple[TlsStream, Head]:
         is_site = self.credentials.peer.role is Role.SITE
         if isinstance(content, UploadBody):
-            headers, message = headers + UPLOAD_HEADERS + [PROGRESS_HEADER] * is_site, b""
+            headers, message = UPLOAD_HEADERS + PROGRESS_HEADER * is_site, b""
         else:
-            headers, message = [*headers, ("Content-Length", str(len(content)))], content
-        parser, target = h11.Connection(h11.CLIENT), f"{endpoint.path}?{VERSION_QUERY}"
+            headers, message = f"Content-Length: {len(content)}\r\n", content
+        head = (
+            f"POST {endpoint.path}?{VERSION_QUERY} HTTP/1.1\r\n"
+            f"Host: {get_server_name(address)}\r\n{headers}\r\n"
+        ).encode()
         try:
             if stream.server:  # for each request, because the connection may precede a revocation
                 self.revoked_servers.check_server(stream.server, stream.label)
-            head = parser.send(h11.Request(method="POST", target=target, headers=headers))
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
                 await stream.write(head, message)
             # A node's frames may come from another connection, whose loss must not cause a retry.
@@ -247,7 +248,7 @@ class HttpNetwork:
                 await content.send_start(stream)
             eviction = self.pool.allow_poll_eviction(stream, policy.reserved_seconds)
             with eviction if policy.is_evictable else nullcontext():
-                return stream, parser, await read_head(stream, parser)
+                return stream, await read_head(stream, is_reply=True)
         except BaseException:
             self.pool.release_stream(address, stream, is_reusable=False)
             raise

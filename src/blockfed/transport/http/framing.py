@@ -53,16 +53,18 @@ def check_size(description: str, size: int, limit: int) -> None:
 def encode_frame(frame: Frame) -> tuple[bytes, memoryview]:
     """Return the header and the payload as bytes."""
     size = frame.payload.nbytes
-    check_size(f"frame {frame.index}", size, MAX_CHUNK_BYTES)
+    if size > MAX_CHUNK_BYTES:
+        check_size(f"frame {frame.index}", size, MAX_CHUNK_BYTES)
     payload = frame.payload.cast("B") if size else memoryview(b"")
     code = frame.encoding.frame_code if frame.encoding else 0
     return FRAME_HEADER.pack(frame.index, code << FRAME_SIZE_BITS | size), payload
 
 
-def decode_frame_header(content: memoryview) -> FrameHeader:
+def decode_frame_header(content: bytes) -> FrameHeader:
     index, word = FRAME_HEADER.unpack(content)
     code, size = divmod(word, 1 << FRAME_SIZE_BITS)
-    check_size(f"frame {index}", size, MAX_CHUNK_BYTES)
+    if size > MAX_CHUNK_BYTES:
+        check_size(f"frame {index}", size, MAX_CHUNK_BYTES)
     if code not in ENCODINGS_BY_CODE:
         raise RequestError(ErrorCode.BAD_REQUEST, f"frame {index} has the unknown encoding {code}")
     return FrameHeader(index, size, ENCODINGS_BY_CODE[code])
@@ -72,25 +74,20 @@ async def write_error_frame(body: BodyWriter, error: RequestError) -> None:
     await body.write_chunk(*encode_frame(Frame(ERROR_FRAME_INDEX, memoryview(encode_error(error)))))
 
 
-async def read_bytes(body: BodyReader, size: int, description: str) -> memoryview:
-    buffer = allocate_buffer(size)
-    await body.read_into(buffer, description)
-    return buffer
-
-
 async def read_whole_body(body: BodyReader, description: str, limit: int) -> bytes:
     content = bytearray()
     while size := await body.read_segment_size():
         check_size(description, len(content) + size, limit)
-        content += await read_bytes(body, size, description)
+        content += await body.read_bytes(size, description)
     return bytes(content)
 
 
 async def read_prefixed_message(body: BodyReader, description: str, limit: int) -> bytes:
-    prefix = await read_bytes(body, MESSAGE_LENGTH.size, "the message length")
+    await body.read_segment_size()
+    prefix = await body.read_bytes(MESSAGE_LENGTH.size, "the message length")
     (size,) = MESSAGE_LENGTH.unpack(prefix)
     check_size(description, size, limit)
-    return bytes(await read_bytes(body, size, description))
+    return await body.read_bytes(size, description)
 
 
 class BodyFrameReader:
@@ -108,11 +105,12 @@ class BodyFrameReader:
     async def read_header(self) -> FrameHeader | None:
         if self._unread_payload_size:
             await self.read_payload()
-        await self._body.stream.yield_if_due()
-        if not await self._body.read_segment_size():
+        body = self._body
+        if body.stream.is_turn_over:
+            await body.stream.wait_for_turn()
+        if not await body.read_segment_size():
             return None
-        content = await read_bytes(self._body, FRAME_HEADER.size, "a frame header")
-        header = decode_frame_header(content)
+        header = decode_frame_header(await body.read_bytes(FRAME_HEADER.size, "a frame header"))
         self._index, self._unread_payload_size, _ = header
         if header.index == ERROR_FRAME_INDEX:
             if not self._is_download:
@@ -124,7 +122,8 @@ class BodyFrameReader:
 
     async def read_payload(self) -> memoryview:
         size, self._unread_payload_size = self._unread_payload_size, 0
-        return await read_bytes(self._body, size, "a frame payload")
+        await self._body.read_into(buffer := allocate_buffer(size), "a frame payload")
+        return buffer
 
     async def read_payload_into(self, buffer: memoryview) -> int:
         if len(buffer) != (size := self._unread_payload_size):

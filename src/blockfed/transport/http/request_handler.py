@@ -3,20 +3,19 @@
 import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import nullcontext
-from functools import partial
+from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Any
-
-import h11
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import REPLY_UNIT_BYTES, WASTED_REQUEST_UNITS
 from blockfed.protocol.rpc import Call, Download, Frame, Peer, Role, Router, Upload
 from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.http import framing
-from blockfed.transport.http.body import BodyReader, BodyWriter, read_head
+from blockfed.transport.http.body import BodyReader, BodyWriter
+from blockfed.transport.http.heads import read_head
 from blockfed.transport.http.scheduling import CALL_QUEUE
-from blockfed.transport.http.upload_progress import report_progress
+from blockfed.transport.http.upload_progress import ProgressReporter
 from blockfed.transport.http.versioning import VERSION_HEADER, check_caller_version
 from blockfed.transport.links.tail_probing import restart_probing_on_drain
 
@@ -84,17 +83,15 @@ class RequestHandler:
 
     async def _dispatch_request(self) -> bytes | None:
         """Return the reply, or None after sending a download."""
-        parser = h11.Connection(h11.SERVER)
-        head = await read_head(self._stream, parser)
-        assert isinstance(head, h11.Request)
-        self._path, _, query = head.target.decode().partition("?")
-        if head.method == b"GET" and self._path in self._router.pages:
+        head = await read_head(self._stream, is_reply=False)
+        self._path, _, query = head.target.partition("?")
+        if head.method == "GET" and self._path in self._router.pages:
             page, render = self._router.pages[self._path]
             self._router.authorize_peer(self._peer, page)
             text, self._content_type = render(), PAGE_TYPE
             return text
-        if head.method != b"POST" or self._path not in self._router.routes:
-            detail = f"no endpoint {head.method.decode()} {self._path}"
+        if head.method != "POST" or self._path not in self._router.routes:
+            detail = f"no endpoint {head.method} {self._path}"
             raise RequestError(ErrorCode.NOT_FOUND, detail)
         endpoint, handler = self._router.routes[self._path]
         await self._router.throttle_request(self._peer, endpoint)
@@ -103,7 +100,7 @@ class RequestHandler:
         is_site_call = is_site and isinstance(endpoint, Call)
         if is_site_call:
             await CALL_QUEUE.acquire_slot()
-        if parser.they_are_waiting_for_100_continue:
+        if head.expects_continue:
             await self._stream.write(CONTINUE_HEAD)
         # After its request a caller is silent, so any input means that it has disconnected.
         watch_caller = partial(self._stream.start_watching, self._cancel)  # no cycle with `self`
@@ -122,7 +119,7 @@ class RequestHandler:
                 await self._send_frames(endpoint, handler(self._peer, request))
             return None
         reader = framing.BodyFrameReader(body, is_download=False)
-        async with report_progress(self._stream, head) if is_upload else nullcontext():
+        async with ProgressReporter(self._stream, head) if is_upload else nullcontext():
             reply = await handler(self._peer, request, *([reader] if is_upload else []))
             while await reader.read_header():
                 pass
@@ -157,6 +154,7 @@ def _get_status(error: RequestError) -> int:
     return HTTP_STATUSES.get(error.code, 503)
 
 
+@lru_cache(maxsize=256)
 def _encode_head(
     status: int, content_length: int, is_reusable: bool, content_type: str = JSON_TYPE
 ) -> bytes:

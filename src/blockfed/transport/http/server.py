@@ -158,8 +158,7 @@ class _Server:
         self, stream: TlsStream, peer: Peer, task: asyncio.Task[None]
     ) -> None:
         while True:
-            async with asyncio.timeout(KEEPALIVE_TIMEOUT_SECONDS):
-                await stream.wait_for_data()
+            await stream.wait_for_data(KEEPALIVE_TIMEOUT_SECONDS)
             stream.idle_since, started_at = None, time.monotonic()
             if time.time() > peer.expires_at or stream.transferred_bytes > MAX_CONNECTION_BYTES:
                 return  # the caller reconnects, with its renewed certificate and a new key
@@ -172,4 +171,3 @@ class _Server:
             stream.idle_since = time.monotonic()
             if self._site_connections.reclaim_descriptor(peer, stream.idle_since - started_at):
                 return
-            await asyncio.sleep(0)

@@ -3,12 +3,11 @@
 from collections.abc import AsyncIterable, Iterator
 from contextlib import contextmanager
 
-from blockfed.concurrency import run_until_first
 from blockfed.protocol.rpc import Frame
 from blockfed.transport.connections.stream import ConnectionLostError, TlsStream
 from blockfed.transport.http import framing
 from blockfed.transport.http.body import BodyWriter
-from blockfed.transport.http.upload_progress import wait_for_reply
+from blockfed.transport.http.upload_progress import run_until_reply
 
 START_BYTES = 256 << 10  # the frame that reaches this size is the last one of the start
 
@@ -39,7 +38,7 @@ class UploadBody:
     async def send_remainder(self, stream: TlsStream) -> bool:
         """Return whether all was sent. Otherwise the server has replied, or `stream` is broken."""
         if not (self._is_sent and self._writer and self._writer.stream is stream):
-            await run_until_first(self._send_frames(stream), wait_for_reply(stream))
+            await run_until_reply(stream, self._send_frames(stream))
         return self._is_sent
 
     async def _send_frames(self, stream: TlsStream) -> None:

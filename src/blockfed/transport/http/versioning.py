@@ -14,7 +14,7 @@ from blockfed.protocol.versioning import (
     UNVERSIONED_RELEASE,
     check_protocol_version,
 )
-from blockfed.transport.http.body import Head
+from blockfed.transport.http.heads import Head
 
 # A request has it as its query. Release 0.1.0 would ignore a header and execute the request.
 VERSION_QUERY = f"protocol={PROTOCOL_VERSION}&release={RELEASE}"
@@ -38,7 +38,8 @@ def parse_version(text: str) -> tuple[str, int]:
 def check_caller_version(peer: Peer, query: str) -> Peer:
     """Return `peer` with the versions in its request's `query`, or raise if they are too old."""
     release, version = parse_version(query)
-    peer = replace(peer, release=release, protocol_version=version)
+    if (release, version) != (peer.release, peer.protocol_version):
+        peer = replace(peer, release=release, protocol_version=version)
     try:
         check_protocol_version(f"{peer.role} {peer.name}", release, version)
     except RequestError:
