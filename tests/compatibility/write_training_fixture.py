@@ -11,9 +11,9 @@ import tempfile
 from pathlib import Path
 
 import torch
-from blockfed.site.budget import BudgetLedger
 from torch import nn
 
+from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
 from blockfed.torch.dp import PrivateTrainer
