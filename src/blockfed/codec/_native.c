@@ -37,6 +37,10 @@ INLINE int has_scales(Encoding encoding) { return encoding <= INT8; }
 
 INLINE int get_max_element(Encoding encoding) { return (1 << (encoding - 1)) - 1; }
 
+INLINE int is_scale_valid(Encoding encoding, float scale) {
+    return (scale >= 0) & (scale <= FLT_MAX / (get_max_element(encoding) + 1));
+}
+
 INLINE Py_ssize_t get_scales_size(Encoding encoding, Py_ssize_t value_count) {
     return has_scales(encoding) ? 4 * ((value_count + GROUP_SIZE - 1) / GROUP_SIZE) : 0;
 }
@@ -103,8 +107,9 @@ INLINE float decode_value(Encoding encoding, Group group, int index) {
 }
 
 /* Runs `statement` for each group. A constant `size` keeps a whole group in registers. */
-#define FOR_EACH_GROUP(value_count, statement)                               \
-    for (Py_ssize_t start = 0; start < (value_count); start += GROUP_SIZE) { \
+#define FOR_EACH_GROUP(value_count, statement) FOR_EACH_GROUP_FROM(0, value_count, statement)
+#define FOR_EACH_GROUP_FROM(first, value_count, statement)                   \
+    for (Py_ssize_t start = first; start < (value_count); start += GROUP_SIZE) { \
         const int size = (int)Py_MIN((value_count) - start, GROUP_SIZE);     \
         if (size == GROUP_SIZE) {                                            \
             const int size = GROUP_SIZE;                                     \
@@ -112,6 +117,67 @@ INLINE float decode_value(Encoding encoding, Group group, int index) {
         } else                                                               \
             statement;                                                       \
     }
+
+/* An int4 value has 16 possible products or squares, which one AVX-512 lookup selects. These two
+ * functions process the complete groups, and return their count of values: 0 without AVX-512. */
+#ifdef __x86_64__
+#include <immintrin.h>
+#define AVX512 __attribute__((target("avx512f,avx512bw,avx512dq")))
+#define HAS_AVX512 (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq"))
+#define IF_AVX512(call) (HAS_AVX512 ? (call) : 0)
+
+AVX512 static Py_ssize_t fold_int4_groups(Float32 *output, const Float32 *parent, const Term *terms,
+                                          Py_ssize_t term_count, Py_ssize_t value_count) {
+    const __m512 elements = _mm512_setr_ps(0, 1, 2, 3, 4, 5, 6, 7, -8, -7, -6, -5, -4, -3, -2, -1);
+    const Py_ssize_t group_count = value_count / GROUP_SIZE;
+    Py_ssize_t offset = get_scales_size(INT4, value_count);
+    for (Py_ssize_t group = 0; group < group_count; group++, offset += GROUP_SIZE / 2) {
+        __m512 sums[8];
+        const Float32 *addends = parent ? open_floats(parent, group * GROUP_SIZE) : NULL;
+#pragma GCC unroll 8
+        for (int i = 0; i < 8; i++)
+            sums[i] = addends ? _mm512_loadu_ps(addends + 16 * i) : _mm512_setzero_ps();
+        for (const Term *term = terms; term < terms + term_count; term++) {
+            const char *bytes = (const char *)term->payload.buf + offset;
+            const Float32 *scale = (const Float32 *)term->payload.buf + group;
+            __builtin_prefetch((const void *)((uintptr_t)bytes + PREFETCH_BYTES / 4));
+            __builtin_prefetch((const void *)((uintptr_t)scale + 2 * CACHE_LINE_BYTES));
+            const __m512 products = elements * *scale * term->weight;
+#pragma GCC unroll 4
+            for (int i = 0; i < 4; i++) {
+                __m512i indexes = _mm512_cvtepu8_epi32(_mm_loadu_si128((const void *)(bytes + 16 * i)));
+                sums[i] += _mm512_permutexvar_ps(indexes, products);
+                sums[4 + i] += _mm512_permutexvar_ps(_mm512_srli_epi32(indexes, 4), products);
+            }
+        }
+#pragma GCC unroll 8
+        for (int i = 0; i < 8; i++) _mm512_storeu_ps(output + group * GROUP_SIZE + 16 * i, sums[i]);
+    }
+    return group_count * GROUP_SIZE;
+}
+
+AVX512 static Py_ssize_t sum_int4_squares(const char *payload, Py_ssize_t value_count, double *sum) {
+    const __m512i mask = _mm512_set1_epi8(15), squares = _mm512_broadcast_i32x4(
+        _mm_setr_epi8(0, 1, 4, 9, 16, 25, 36, 49, 64, 49, 36, 25, 16, 9, 4, 1));
+    const Py_ssize_t group_count = value_count / GROUP_SIZE;
+    int is_valid = 1;
+    for (Py_ssize_t i = 0; i < group_count; i++)
+        is_valid &= is_scale_valid(INT4, ((const Float32 *)payload)[i]);
+    __m512d lanes = _mm512_setzero_pd();
+    for (Py_ssize_t i = 0; i < group_count; i++) {
+        Group group = open_group(INT4, payload, value_count, i * GROUP_SIZE);
+        __m512i bytes = _mm512_loadu_si512(group.elements);
+        __m512i pairs = _mm512_add_epi8(_mm512_shuffle_epi8(squares, bytes & mask),
+                                        _mm512_shuffle_epi8(squares, _mm512_srli_epi16(bytes, 4) & mask));
+        __m512d totals = _mm512_cvtepi64_pd(_mm512_sad_epu8(pairs, _mm512_setzero_si512()));
+        lanes += totals * ((double)group.scale * group.scale);
+    }
+    *sum = is_valid ? _mm512_reduce_add_pd(lanes) : NAN;
+    return group_count * GROUP_SIZE;
+}
+#else
+#define IF_AVX512(call) 0
+#endif
 
 INLINE void fold_group(Encoding encoding, Float32 *output, const Float32 *parent,
                        const Term *terms, Py_ssize_t term_count, Py_ssize_t value_count,
@@ -137,9 +203,11 @@ INLINE void fold_group(Encoding encoding, Float32 *output, const Float32 *parent
 MULTIVERSIONED static void fold_values(Encoding encoding, Float32 *output, const Float32 *parent,
                                        const Term *terms, Py_ssize_t term_count,
                                        Py_ssize_t value_count) {
-#define FOLD(constant_encoding)                                                             \
-    FOR_EACH_GROUP(value_count, fold_group(constant_encoding, output, parent, terms,        \
-                                           term_count, value_count, start, size))
+    const Py_ssize_t first =
+        encoding == INT4 ? IF_AVX512(fold_int4_groups(output, parent, terms, term_count, value_count)) : 0;
+#define FOLD(constant_encoding)                                                                  \
+    FOR_EACH_GROUP_FROM(first, value_count, fold_group(constant_encoding, output, parent, terms, \
+                                                       term_count, value_count, start, size))
     if (encoding == FLOAT32) FOLD(FLOAT32)
     else if (encoding == BFLOAT16) FOLD(BFLOAT16)
     else if (encoding == INT8) FOLD(INT8)
@@ -155,7 +223,7 @@ INLINE void add_squares(Encoding encoding, float *lanes, double *sum, const char
         const int8_t *elements = encoding == INT4 ? unpacked : (const int8_t *)group.elements;
         int32_t squares = 0;
         for (int i = 0; i < size; i++) squares += (int16_t)elements[i] * (int16_t)elements[i];
-        int is_valid = group.scale >= 0 && isfinite(group.scale * (get_max_element(encoding) + 1));
+        int is_valid = is_scale_valid(encoding, group.scale);
         *sum += is_valid ? (double)group.scale * group.scale * squares : NAN;
         return;
     }
@@ -170,9 +238,10 @@ MULTIVERSIONED static double sum_squares(Encoding encoding, const char *payload,
                                          Py_ssize_t value_count) {
     float lanes[GROUP_SIZE] = {0};
     double sum = 0;
-#define SUM(constant_encoding)  \
-    FOR_EACH_GROUP(value_count, \
-                   add_squares(constant_encoding, lanes, &sum, payload, value_count, start, size))
+    const Py_ssize_t first = encoding == INT4 ? IF_AVX512(sum_int4_squares(payload, value_count, &sum)) : 0;
+#define SUM(constant_encoding)              \
+    FOR_EACH_GROUP_FROM(first, value_count, \
+                        add_squares(constant_encoding, lanes, &sum, payload, value_count, start, size))
     if (encoding == FLOAT32) SUM(FLOAT32)
     else if (encoding == BFLOAT16) SUM(BFLOAT16)
     else if (encoding == INT8) SUM(INT8)
