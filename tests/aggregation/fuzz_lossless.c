@@ -32,8 +32,10 @@ static void check_decoding(const uint8_t *bytes, size_t size, size_t value_count
     for (size_t i = 0; i < 3; i++) {
         if (!(kernels = find_kernels(INSTRUCTION_SETS[i]))) continue;
         Term term = {.payload = {.buf = payload, .len = (Py_ssize_t)size}, .weight = 1};
-        int is_valid = fold_terms(i ? output : first, (uint8_t *)parent, value_count, &term, &(Decoder){0}, 1);
-        CHECK(isnan(sum_squares(payload, size, value_count)) || is_valid);
+        Decoder decoder;
+        int is_valid = fold_terms(i ? output : first, (uint8_t *)parent, value_count, &term, &decoder, 1, SUMS | SQUARES);
+        double squared_norm = sum_squares(payload, size, value_count), fused = is_valid ? combine_squares(&decoder) : NAN;
+        CHECK(squared_norm == fused || (isnan(squared_norm) && isnan(fused)));
         if (!i) is_first_valid = is_valid;
         else CHECK(is_valid == is_first_valid && (!is_valid || are_values_equal(first, output, value_count)));
     }
@@ -50,7 +52,7 @@ static void check_step(const uint8_t *values, const uint8_t *base, size_t value_
         size_t size = encode_values(values, base, value_count, buffer);
         if (size == INEXACT_STEP) continue;
         Term term = {.payload = {.buf = buffer + buffer_size - size, .len = (Py_ssize_t)size}, .weight = 1};
-        CHECK(fold_terms(output, base, value_count, &term, &(Decoder){0}, 1) && are_values_equal(output, values, value_count));
+        CHECK(fold_terms(output, base, value_count, &term, &(Decoder){0}, 1, SUMS) && are_values_equal(output, values, value_count));
     }
     free(output), free(buffer);
 }

@@ -92,6 +92,22 @@ def test_fold_and_norm_equal_those_of_float32(instruction_set, monkeypatch, size
         assert compute_payload_squared_norm(payload) == pytest.approx(expected_norm, rel=1e-5)
 
 
+@pytest.mark.parametrize("size", SIZES)
+def test_one_decoding_has_the_bits_of_two(instruction_set, size):
+    contents = [*map(native.encode, generate_inputs(size)), memoryview(b"malformed")]
+    first, *others = (Payload(Encoding.LOSSLESS, size, content) for content in contents)
+    for other in [first, *others]:
+        terms = [(first, 0.3), (other, 900)]
+
+        values, squared_norms = kernels.fold_and_measure(terms)
+
+        np.testing.assert_equal(squared_norms, [compute_payload_squared_norm(p) for p, _ in terms])
+        if math.isfinite(native.compute_squared_norm(other.content, size)):
+            assert values.tobytes() == fold_payloads(None, terms).tobytes()
+        else:
+            assert values is None
+
+
 def test_decoders_agree_on_corrupt_payloads(instruction_set):
     generator, valid_counts = np.random.default_rng(0), [0, 0]
     for _ in range(1500):

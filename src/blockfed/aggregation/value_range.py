@@ -13,12 +13,21 @@ VARIANCE_NAME = "running_var"
 
 
 def describe_range_fault(chunk: Chunk, payload: memoryview, squared_norm: float) -> str | None:
-    """Describe a finite value in `payload` that could overflow the block, or is no variance."""
     if chunk.kind is TensorKind.PARAMETER:
-        if (norm := math.sqrt(squared_norm)) <= MAX_MAGNITUDE:
-            return None
-        names = format_names([piece.name for piece in chunk.slices], limit=3)
-        return f"the delta of the chunk of {names} has norm {norm:.4g}, above {MAX_MAGNITUDE:g}"
+        return describe_norm_fault(chunk, squared_norm)
+    return describe_buffer_fault(chunk, payload)
+
+
+def describe_norm_fault(chunk: Chunk, squared_norm: float) -> str | None:
+    """Describe a finite delta that could overflow the block."""
+    if (norm := math.sqrt(squared_norm)) <= MAX_MAGNITUDE or chunk.kind is not TensorKind.PARAMETER:
+        return None
+    names = format_names([piece.name for piece in chunk.slices], limit=3)
+    return f"the delta of the chunk of {names} has norm {norm:.4g}, above {MAX_MAGNITUDE:g}"
+
+
+def describe_buffer_fault(chunk: Chunk, payload: memoryview) -> str | None:
+    """Describe a finite value in `payload` that could overflow the block, or is no variance."""
     values, maximum = view_values(payload), min(MAX_MAGNITUDE, MAX_VALUES[chunk.dtype])
     for piece in chunk.slices:
         minimum = 0 if piece.name.rpartition(".")[2] == VARIANCE_NAME else -maximum

@@ -33,6 +33,7 @@ enum {
     PREFETCH_BYTES = 2048,
 };
 enum { ZERO_CODE, SHORT_CODE, FIRST_ODD_CODE, RAW_CODE = 15 };
+enum { SUMS = 1, SQUARES = 2 }; /* the results of a decoding */
 #define TOP_BIT 0x80000000u
 #define LOW_BYTE 0x000000FFu
 #define TOP_BYTE 0xFF000000u
@@ -52,6 +53,7 @@ typedef struct {
     const uint8_t *bitmap; /* NULL for an empty payload */
     const uint8_t *headers, *cursor, *end;
     size_t group_index;
+    float squares[GROUP_SIZE]; /* summed for each position in a group */
 } Decoder;
 
 /* Runs from the last value to the first, so that the words are in the order of their reads. */
@@ -61,8 +63,7 @@ typedef struct {
 } Encoder;
 
 typedef struct {
-    int (*add_values)(Decoder *, size_t group_count, float weight, const void *addends, void *sums);
-    int (*add_squares)(Decoder *, size_t group_count, void *sums);
+    int (*add_values)(Decoder *, size_t group_count, int results, float weight, const void *addends, void *sums);
     int (*encode_group)(Encoder *, const void *values);
     int (*subtract_group)(void *step, const void *values, const void *base);
 } Kernels;
@@ -254,7 +255,7 @@ static size_t encode_values(const uint8_t *values, const uint8_t *base, size_t v
     return (size_t)(end - start);
 }
 
-/* This and the next two functions return 0 or NaN if a payload is malformed. */
+/* The following functions return 0 or NaN if a payload is malformed. */
 static int open_decoder(Decoder *decoder, const uint8_t *payload, size_t size, size_t value_count) {
     *decoder = (Decoder){0};
     if (!size) return 1;
@@ -276,22 +277,36 @@ static int open_decoder(Decoder *decoder, const uint8_t *payload, size_t size, s
     return 1;
 }
 
-static double sum_squares(const uint8_t *payload, size_t size, size_t value_count) {
-    Decoder decoder;
-    _Alignas(64) float sums[GROUP_SIZE] = {0}, last_sums[GROUP_SIZE] = {0};
-    size_t remainder = value_count % GROUP_SIZE;
-    if (!open_decoder(&decoder, payload, size, value_count) ||
-        !kernels->add_squares(&decoder, value_count / GROUP_SIZE, sums) ||
-        !kernels->add_squares(&decoder, remainder > 0, last_sums) || decoder.cursor != decoder.end)
-        return NAN;
+/* As `add_values`, but the padding of an incomplete last group adds no squares. */
+static int decode_values(Decoder *decoder, size_t value_count, int results, float weight, const uint8_t *addends,
+                         uint8_t *sums) {
+    size_t group_count = value_count / GROUP_SIZE, remainder = value_count % GROUP_SIZE;
+    if (!kernels->add_values(decoder, group_count, results, weight, addends, sums)) return 0;
+    if (!remainder) return 1;
+    Decoder previous = *decoder;
+    size_t offset = results & SUMS ? group_count * MAX_WORD_BYTES : 0;
+    int is_valid = kernels->add_values(decoder, 1, results, weight, addends + offset, sums + offset);
+    memcpy(decoder->squares + remainder, previous.squares + remainder, 4 * (GROUP_SIZE - remainder));
+    return is_valid;
+}
+
+static double combine_squares(const Decoder *decoder) {
     double sum = 0;
-    for (size_t i = 0; i < GROUP_SIZE; i++) sum += (double)sums[i] + (i < remainder ? last_sums[i] : 0);
+    for (size_t i = 0; i < GROUP_SIZE; i++) sum += decoder->squares[i];
     return sum;
 }
 
-/* `decoders` is scratch space with `term_count` elements. */
+static double sum_squares(const uint8_t *payload, size_t size, size_t value_count) {
+    Decoder decoder;
+    uint8_t unused = 0;
+    int is_valid = open_decoder(&decoder, payload, size, value_count) &&
+                   decode_values(&decoder, value_count, SQUARES, 0, &unused, &unused);
+    return is_valid && decoder.cursor == decoder.end ? combine_squares(&decoder) : NAN;
+}
+
+/* `decoders` has `term_count` elements. `results` is SUMS, with or without SQUARES. */
 static int fold_terms(uint8_t *output, const uint8_t *parent, size_t value_count, const Term *terms,
-                      Decoder *decoders, size_t term_count) {
+                      Decoder *decoders, size_t term_count, int results) {
     for (size_t i = 0; i < term_count; i++)
         if (!open_decoder(&decoders[i], terms[i].payload.buf, (size_t)terms[i].payload.len, value_count))
             return 0;
@@ -304,8 +319,7 @@ static int fold_terms(uint8_t *output, const uint8_t *parent, size_t value_count
         if (parent && is_padded) memcpy(tile, parent + offset, size);
         for (size_t i = 0; i < term_count; i++) {
             uint8_t *sums = i + 1 == term_count && !is_padded ? output + offset : tile;
-            if (!kernels->add_values(&decoders[i], count_groups(size / 4), terms[i].weight, addends, sums))
-                return 0;
+            if (!decode_values(&decoders[i], size / 4, results, terms[i].weight, addends, sums)) return 0;
             addends = sums;
         }
         if (addends != output + offset) memcpy(output + offset, addends, size);
@@ -327,7 +341,9 @@ static int check_size(const Py_buffer *buffer, size_t expected_size) {
 static PyObject *fold(PyObject *module, PyObject *arguments) {
     Fold call = {0};
     PyObject *parent, *terms;
-    if (!PyArg_ParseTuple(arguments, "w*OO!", &call.output, &parent, &PyTuple_Type, &terms)) return NULL;
+    int is_measured = 0;
+    if (!PyArg_ParseTuple(arguments, "w*OO!|p", &call.output, &parent, &PyTuple_Type, &terms, &is_measured))
+        return NULL;
     if (!open_fold(&call, parent, terms)) return close_fold(&call);
     size_t value_count = (size_t)call.value_count, term_count = (size_t)call.term_count;
     Decoder *decoders = PyMem_Calloc(term_count, sizeof *decoders);
@@ -337,11 +353,18 @@ static PyObject *fold(PyObject *module, PyObject *arguments) {
     }
     int is_valid;
     Py_BEGIN_ALLOW_THREADS
-    is_valid = fold_terms(call.output.buf, call.parent.buf, value_count, call.terms, decoders, term_count);
+    is_valid = fold_terms(call.output.buf, call.parent.buf, value_count, call.terms, decoders, term_count,
+                          is_measured ? SUMS | SQUARES : SUMS);
     Py_END_ALLOW_THREADS
-    PyMem_Free(decoders);
     if (!is_valid) PyErr_Format(PyExc_ValueError, "a payload does not hold %zu values", value_count);
-    return close_fold(&call);
+    PyObject *squared_norms = is_valid ? PyList_New(is_measured ? call.term_count : 0) : NULL;
+    for (Py_ssize_t i = 0; squared_norms && i < PyList_Size(squared_norms); i++) {
+        PyObject *squared_norm = PyFloat_FromDouble(combine_squares(&decoders[i]));
+        if (!squared_norm || PyList_SetItem(squared_norms, i, squared_norm)) Py_CLEAR(squared_norms);
+    }
+    PyMem_Free(decoders);
+    Py_XDECREF(close_fold(&call));
+    return squared_norms;
 }
 
 static PyObject *compute_squared_norm(PyObject *module, PyObject *arguments) {

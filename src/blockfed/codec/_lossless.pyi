@@ -7,8 +7,11 @@ def fold(
     output: NDArray[np.float32],
     parent: NDArray[np.float32] | None,
     terms: tuple[tuple[memoryview, float], ...],
+    is_measured: bool = False,
     /,
-) -> None: ...
+) -> list[float]:
+    """With `is_measured`, return `compute_squared_norm` of each term, from the same decoding."""
+
 def compute_squared_norm(payload: memoryview, value_count: int, /) -> float: ...
 @overload
 def encode(values: memoryview, /) -> memoryview: ...

@@ -43,10 +43,10 @@ KERNEL NAME(RowFormats) NAME(get_row_formats)(Words packed_codes, Bytes base_wid
     return (NAME(RowFormats)){(Words)SELECT(is_raw, 32, widths), (Words)is_odd & 0x80808080, (Words)is_raw};
 }
 
-/* Sets `sums` to `addends` plus one group's values: times `weight`, or squared. Returns the next word. */
+/* Decodes one group into the `results` of `decode_groups`. Returns the next word. */
 KERNEL const uint8_t *NAME(decode_group)(const Header *header, const uint8_t *cursor, Words *last_words,
-                                         Words *counts, int is_squared, float weight,
-                                         const Floats *addends, Floats *sums) {
+                                         Words *counts, int results, float weight,
+                                         const Floats *addends, Floats *sums, Floats *squares) {
     NAME(RowFormats) formats[2][VECTOR_COUNT];
     Floats units[VECTOR_COUNT];
     FOR_EACH_VECTOR(v) {
@@ -59,7 +59,7 @@ KERNEL const uint8_t *NAME(decode_group)(const Header *header, const uint8_t *cu
     }
     FOR_EACH_ROW(row) {
         __builtin_prefetch((const void *)((uintptr_t)cursor + PREFETCH_BYTES));
-        if (!is_squared) __builtin_prefetch((const void *)((uintptr_t)addends + row * ROW_BYTES + PREFETCH_BYTES));
+        if (results & SUMS) __builtin_prefetch((const void *)((uintptr_t)addends + row * ROW_BYTES + PREFETCH_BYTES));
         FOR_EACH_VECTOR(v) {
             NAME(RowFormats) format = formats[row % 2][v];
             Words widths = COPY_BYTE(format.widths, row / 2, LOW_BYTE), remaining = counts[v] - widths;
@@ -71,15 +71,16 @@ KERNEL const uint8_t *NAME(decode_group)(const Header *header, const uint8_t *cu
             Floats scaled = __builtin_convertvector((Integers)fixed, Floats) * units[v];
             Floats values = (Floats)SELECT_BY_SIGN(COPY_BYTE(format.is_raw, row / 2, TOP_BYTE), bits, (Words)scaled);
             int index = row * VECTOR_COUNT + v;
-            sums[index] = addends[index] + (is_squared ? values * values : values * weight);
+            if (results & SUMS) sums[index] = addends[index] + values * weight;
+            if (results & SQUARES) squares[index] += values * values;
         }
     }
     return cursor;
 }
 
-/* Sets `sums` to `addends` plus the next `group_count` groups. With `is_squared`, both hold only one
- * group. Returns 0 if the payload is malformed. */
-KERNEL int NAME(decode_groups)(Decoder *decoder, size_t group_count, int is_squared, float weight,
+/* Decodes the next `group_count` groups. With SUMS in `results`, sets `sums` to `addends` plus the values
+ * times `weight`. With SQUARES, adds to `decoder->squares`. Returns 0 if the payload is malformed. */
+KERNEL int NAME(decode_groups)(Decoder *decoder, size_t group_count, int results, float weight,
                                const Floats *addends, Floats *sums) {
     Words last_words[VECTOR_COUNT], counts[VECTOR_COUNT];
     FOR_EACH_VECTOR(v) {
@@ -89,7 +90,9 @@ KERNEL int NAME(decode_groups)(Decoder *decoder, size_t group_count, int is_squa
     const uint8_t *bitmap = decoder->bitmap, *headers = decoder->headers;
     const uint8_t *cursor = decoder->cursor, *end = decoder->end;
     size_t index = decoder->group_index, stop = index + group_count;
-    const int stride = is_squared ? 0 : GROUP_SIZE / WIDTH;
+    Floats squares[GROUP_SIZE / WIDTH];
+    if (results & SQUARES) memcpy(squares, decoder->squares, sizeof squares);
+    const int stride = results & SUMS ? GROUP_SIZE / WIDTH : 0;
     for (; index < stop; index++, addends += stride, sums += stride) {
         if (!bitmap || !(bitmap[index / 8] >> index % 8 & 1)) {
             /* As in a float32 fold, -0.0 plus 0.0 is 0.0. */
@@ -106,10 +109,11 @@ KERNEL int NAME(decode_groups)(Decoder *decoder, size_t group_count, int is_squa
         const uint8_t *words = cursor;
         if (__builtin_expect(available < MAX_WORD_BYTES, 0))
             words = memcpy(memset(padded, 0, sizeof padded), cursor, available);
-        const uint8_t *next = NAME(decode_group)(header, words, last_words, counts, is_squared, weight, addends, sums);
+        const uint8_t *next = NAME(decode_group)(header, words, last_words, counts, results, weight, addends, sums, squares);
         if ((size_t)(next - words) > available) return 0;
         cursor += next - words;
     }
+    if (results & SQUARES) memcpy(decoder->squares, squares, sizeof squares);
     decoder->cursor = cursor, decoder->headers = headers, decoder->group_index = stop;
     FOR_EACH_VECTOR(v) {
         ((Words *)decoder->last_words)[v] = last_words[v];
@@ -118,13 +122,11 @@ KERNEL int NAME(decode_groups)(Decoder *decoder, size_t group_count, int is_squa
     return 1;
 }
 
-TARGET static int NAME(add_values)(Decoder *decoder, size_t group_count, float weight, const void *addends,
-                                   void *sums) {
-    return NAME(decode_groups)(decoder, group_count, 0, weight, addends, sums);
-}
-
-TARGET static int NAME(add_squares)(Decoder *decoder, size_t group_count, void *sums) {
-    return NAME(decode_groups)(decoder, group_count, 1, 0, sums, sums);
+TARGET static int NAME(add_values)(Decoder *decoder, size_t group_count, int results, float weight,
+                                   const void *addends, void *sums) {
+    if (results == SUMS) return NAME(decode_groups)(decoder, group_count, SUMS, weight, addends, sums);
+    if (results == SQUARES) return NAME(decode_groups)(decoder, group_count, SQUARES, weight, addends, sums);
+    return NAME(decode_groups)(decoder, group_count, SUMS | SQUARES, weight, addends, sums);
 }
 
 KERNEL uint32_t NAME(sum_lanes)(Words words) {
@@ -222,8 +224,7 @@ TARGET static int NAME(subtract_group)(void *step, const void *values, const voi
     return !NAME(sum_lanes)(~IS_EQUAL(mismatches, 0));
 }
 
-static const Kernels NAME(kernels) = {NAME(add_values), NAME(add_squares), NAME(encode_group),
-                                      NAME(subtract_group)};
+static const Kernels NAME(kernels) = {NAME(add_values), NAME(encode_group), NAME(subtract_group)};
 
 #undef WIDTH
 #undef TARGET

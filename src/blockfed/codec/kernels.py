@@ -1,5 +1,6 @@
 """The arithmetic that touches every uploaded byte."""
 
+import contextlib
 import itertools
 import math
 from collections.abc import Callable, Sequence
@@ -288,3 +289,21 @@ def fold_payloads(
         CODECS[encoding].fold_terms(output, parent, contents)
         parent = output
     return output
+
+
+def has_fused_norm(encoding: Encoding) -> bool:
+    """Return whether a norm costs as much as a fold, so that `fold_and_measure` joins the two."""
+    return encoding is Encoding.LOSSLESS and HAS_LOSSLESS_EXTENSION
+
+
+def fold_and_measure(terms: Sequence[tuple[Payload, float]]) -> tuple[Values | None, list[float]]:
+    """Return the sum of `terms` and each `compute_payload_squared_norm`, from one decoding.
+
+    Requires `has_fused_norm`. The sum is None if a payload is invalid or its squares overflow.
+    """
+    output = np.empty(terms[0][0].value_count, np.float32)
+    contents = tuple([(payload.content, weight) for payload, weight in terms])
+    with contextlib.suppress(ValueError):
+        if math.isfinite(sum(squared_norms := _lossless.fold(output, None, contents, True))):
+            return output, squared_norms
+    return None, [compute_payload_squared_norm(payload) for payload, _ in terms]

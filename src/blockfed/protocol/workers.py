@@ -102,6 +102,8 @@ class Prepare(ShardCommand):
     upload_ids: tuple[SequenceId, ...]
     # For each upload: the worker's chunks that count elsewhere, and others' that count at it.
     delegated_indexes: Annotated[tuple[tuple[int, ...], ...], OMIT_IF_EMPTY] = ()
+    # For each upload, from feature level 4: the probable factor on its example counts. Only a hint.
+    weight_factors: Annotated[tuple[float, ...], OMIT_IF_EMPTY] = ()
 
 
 class StagedSummary(Record):

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Protocol
 
-from blockfed.aggregation.value_range import describe_range_fault, raise_zero_variances
+from blockfed.aggregation.value_range import describe_buffer_fault, raise_zero_variances
 from blockfed.codec.kernels import Values, find_largest_magnitude, view_bytes
 from blockfed.codec.masked import (
     FRACTIONS_PER_UNIT,
@@ -121,7 +121,7 @@ class MaskedAggregator:
         limit = ROUNDING_FACTOR * max_value * total_weight + MAX_SITE_COUNT * scale
         if values is None or not find_largest_magnitude(values) <= limit:
             return None
-        if is_buffer and describe_range_fault(chunk, view_bytes(values / total_weight), 0):
+        if is_buffer and describe_buffer_fault(chunk, view_bytes(values / total_weight)):
             return None
         if is_buffer:
             raise_zero_variances(chunk, values, scale / FRACTIONS_PER_UNIT if is_wide else scale)

@@ -228,6 +228,9 @@ class Worker:
         return Empty()
 
     async def _prepare_uploads(self, _: Peer, command: workers.Prepare) -> workers.PrepareReply:
+        self._state.get_shard(command)
+        factors = itertools.zip_longest(command.upload_ids, command.weight_factors)
+        await self.staging.measure_uploads(dict(factors))
         owned_indexes = self._state.get_shard(command).chunks
         uploads = map(self.staging.uploads.get, command.upload_ids)
         return workers.PrepareReply(

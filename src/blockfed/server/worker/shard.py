@@ -101,6 +101,8 @@ class Shard:
             if members := _select_members(chunk, command.members, delegate_id):
                 await staging.sum_chunks(command.group_id, chunk, members, self._sum_encoding)
                 await asyncio.sleep(0)
+        upload_ids = {member.upload_id for member in command.members}
+        staging.remove_speculative_sums(upload_ids.__contains__)
 
     async def compute_partial_sums(
         self, request: ReadPartialSums, staging: Staging

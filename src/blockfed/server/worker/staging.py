@@ -1,16 +1,23 @@
 """The chunks of uploads that are not folded yet, in memory up to a budget and then on disk."""
 
+import asyncio
 import contextlib
 import math
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Container, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Container, Mapping, Sequence
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from blockfed.aggregation.value_range import describe_range_fault
-from blockfed.codec.kernels import compute_payload_squared_norm, encode_values, fold_payloads
+from blockfed.aggregation.value_range import describe_buffer_fault, describe_norm_fault
+from blockfed.codec.kernels import (
+    compute_payload_squared_norm,
+    encode_values,
+    fold_and_measure,
+    fold_payloads,
+    has_fused_norm,
+)
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
@@ -19,6 +26,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import FrameHeader
 from blockfed.protocol.sites import Grant, SequenceId
 from blockfed.protocol.workers import FoldMember, StagedSummary
+from blockfed.server.worker.speculation import SpeculativeSums, StagedSum
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.disk_monitor import DiskMonitor
 
@@ -43,25 +51,37 @@ def check_encoding(
     raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
-@dataclass(frozen=True, slots=True, eq=False)
-class StagedSum:
-    """What replaces one chunk of several uploads."""
-
-    weights: dict[SequenceId, float]  # by upload ID
-    payload: Payload
-
-
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(slots=True, eq=False)
 class StagedChunk:
     chunk: Chunk
     encoding: Encoding
     size: int
-    content: memoryview | None  # None: in `weighted_sum`, or else in the spill file
+    payload: Payload | None  # None: in `weighted_sum`, or else in the spill file
     checksum: int
-    squared_norm: float
-    range_fault: str | None
     is_foreign: bool  # another worker owned the chunk when it arrived
+    squared_norm: float | None = None  # None: not measured yet, so `payload` is set
     weighted_sum: StagedSum | None = None
+    buffer_fault: str | None = None
+
+    def measure_squared_norm(self) -> float:
+        if self.squared_norm is None:
+            assert self.payload
+            self.squared_norm = compute_payload_squared_norm(self.payload)
+        return self.squared_norm
+
+    def replace_payload(self, weighted_sum: StagedSum) -> "StagedChunk":
+        """Return a copy, because a concurrent fold may still read this one."""
+        return StagedChunk(
+            self.chunk,
+            self.encoding,
+            0,
+            None,
+            self.checksum,
+            self.is_foreign,
+            self.measure_squared_norm(),
+            weighted_sum,
+            self.buffer_fault,
+        )
 
 
 class StagedUpload:
@@ -88,7 +108,7 @@ class StagedUpload:
 
     def release_spill_file(self) -> None:
         """Free the disk space once sums have replaced every spilled chunk."""
-        is_spilled = (c.content is None and not c.weighted_sum for c in self.chunks.values())
+        is_spilled = (c.payload is None and not c.weighted_sum for c in self.chunks.values())
         if self.spill_file and not self.spilling_indexes and not any(is_spilled):
             self.spill_file = None
 
@@ -104,14 +124,14 @@ class StagedUpload:
             if (index in owned_indexes) == (index in delegated_indexes):
                 continue
             checksums.append(staged.checksum)
-            if not math.isfinite(staged.squared_norm):
+            if not math.isfinite(squared_norm := staged.measure_squared_norm()):
                 non_finite_index = index
-            elif staged.range_fault:
-                range_fault = staged.range_fault
+            elif fault := staged.buffer_fault or describe_norm_fault(staged.chunk, squared_norm):
+                range_fault = fault
             elif staged.chunk.kind is TensorKind.PARAMETER:
-                squared_norms[staged.chunk.block] += staged.squared_norm
+                squared_norms[staged.chunk.block] += squared_norm
             else:
-                squared_buffer_norms[staged.chunk.block] += staged.squared_norm
+                squared_buffer_norms[staged.chunk.block] += squared_norm
         return StagedSummary(
             chunk_count=len(checksums),
             checksum=add_checksums(checksums),
@@ -123,6 +143,29 @@ class StagedUpload:
             summed_indexes=tuple(i for i, staged in self.chunks.items() if staged.weighted_sum),
             group_id=self.group_id,
         )
+
+
+def _measure_chunks(
+    index: int, uploads: Sequence[StagedUpload], weight_factors: Mapping[SequenceId, float | None]
+) -> StagedSum | None:
+    """Measure chunk `index` of `uploads`, and return the sum of those with a weight factor."""
+    chunks, terms, weights = [], [], {}
+    for upload in uploads:
+        if not ((staged := upload.chunks.get(index)) and staged.payload):
+            continue
+        claims = upload.grant.claims
+        factor = weight_factors[claims.upload_id]
+        if factor is None or len(uploads) == 1 or staged.squared_norm is not None:
+            staged.measure_squared_norm()
+            continue
+        weight = claims.declaration.example_counts[staged.chunk.block] * factor
+        weights[claims.upload_id] = weight
+        chunks.append(staged)
+        terms.append((staged.payload, weight))
+    values, squared_norms = fold_and_measure(terms) if terms else (None, [])
+    for staged, squared_norm in zip(chunks, squared_norms, strict=True):
+        staged.squared_norm = squared_norm
+    return None if values is None else StagedSum(weights, encode_values(values))
 
 
 class Staging:
@@ -139,6 +182,7 @@ class Staging:
         self._disk = disk
         self._foreign_budget = foreign_budget
         self._foreign_bytes = 0
+        self._speculative_sums = SpeculativeSums()
 
     def has_foreign_space(self, size: int) -> bool:
         return self._foreign_bytes + size < self._foreign_budget
@@ -153,6 +197,7 @@ class Staging:
         upload: StagedUpload,
         chunk: Chunk,
         payload: Payload,
+        checksum: int,
         check: Callable[[], None],
         *,
         is_foreign: bool = False,
@@ -160,41 +205,55 @@ class Staging:
         """Stage `payload`, unless the chunk is staged already. `check` runs last and may raise."""
         if chunk.index in upload.chunks or chunk.index in upload.spilling_indexes:
             return
-        content, size = payload.content, len(payload.content)
-        checksum = compute_chunk_checksum(chunk.index, content)
-        squared_norm = compute_payload_squared_norm(payload)
-        is_masked = payload.encoding is Encoding.MASKED
-        range_fault = None if is_masked else describe_range_fault(chunk, content, squared_norm)
+        encoding, size = payload.encoding, len(payload.content)
+        staged = StagedChunk(chunk, encoding, size, payload, checksum, is_foreign)
         own_bytes = self.memory_bytes - self._foreign_bytes
         is_spilled = not is_foreign and own_bytes + size > self._memory_budget
+        if is_spilled or is_foreign or not has_fused_norm(encoding):
+            staged.measure_squared_norm()  # while the payload is in the CPU's cache
+        if chunk.kind is TensorKind.BUFFER and encoding is not Encoding.MASKED:
+            staged.buffer_fault = describe_buffer_fault(chunk, payload.content)
         if is_spilled:
-            await self._spill_chunk(upload, chunk, content)
+            staged.payload = None
+            await self._spill_chunk(upload, chunk, payload.content)
         check()
-        staged = StagedChunk(
-            chunk,
-            payload.encoding,
-            size,
-            None if is_spilled else content,
-            checksum,
-            squared_norm,
-            range_fault,
-            is_foreign,
-        )
         upload.chunks[chunk.index] = staged
         self._update_usage(staged, 1)
+
+    async def measure_uploads(self, weight_factors: Mapping[SequenceId, float | None]) -> None:
+        """Measure the missing norms, and also sum the uploads that have a weight factor."""
+        uploads_by_index: dict[int, list[StagedUpload]] = defaultdict(list)
+        for upload in filter(None, map(self.uploads.get, weight_factors)):
+            for index, staged in upload.chunks.items():
+                if staged.squared_norm is None:
+                    uploads_by_index[index].append(upload)
+        if not uploads_by_index:
+            return
+        sums = self._speculative_sums.open_speculation(list(weight_factors))
+        for index, uploads in uploads_by_index.items():
+            if weighted_sum := _measure_chunks(index, uploads, weight_factors):
+                sums[index] = weighted_sum
+            await asyncio.sleep(0)
 
     async def read_terms(
         self, chunk: Chunk, members: Sequence[FoldMember]
     ) -> list[tuple[Payload, float]]:
         """Return payloads and weights whose sum is the members' weighted sum of `chunk`."""
-        terms = []
+        terms: list[tuple[Payload, float]] = []
+        own_weights: dict[SequenceId, float] = {}
         weights_by_sum: dict[StagedSum, dict[SequenceId, float]] = defaultdict(dict)
-        for member, staged in [(m, self._get_chunk(m.upload_id, chunk)) for m in members]:
-            weight = member.weights[chunk.block]
-            if staged.weighted_sum:
-                weights_by_sum[staged.weighted_sum][member.upload_id] = weight
-            else:
-                terms.append((await self._read_payload(member.upload_id, staged), weight))
+        chunks = {member.upload_id: self._get_chunk(member.upload_id, chunk) for member in members}
+        for member in members:
+            weighted_sum = chunks[member.upload_id].weighted_sum
+            weights = weights_by_sum[weighted_sum] if weighted_sum else own_weights
+            weights[member.upload_id] = member.weights[chunk.block]
+        if speculative_sum := self._speculative_sums.take_sum(chunk.index, own_weights):
+            terms.append((speculative_sum.payload, 1))
+            own_weights = {i: w for i, w in own_weights.items() if i not in speculative_sum.weights}
+        for upload_id, weight in own_weights.items():
+            staged = chunks[upload_id]
+            payload = staged.payload or await self._read_spilled_payload(upload_id, staged)
+            terms.append((payload, weight))
         for weighted_sum, weights in weights_by_sum.items():
             if weighted_sum.weights != weights:
                 detail = f"the staged sum of chunk {chunk.index} has other members or weights"
@@ -219,18 +278,21 @@ class Staging:
         for upload_id, staged in originals.items():
             upload = self.uploads[upload_id]
             upload.group_id = group_id
-            upload.chunks[chunk.index] = replace(
-                staged, size=0, content=None, weighted_sum=weighted_sum
-            )
+            upload.chunks[chunk.index] = staged.replace_payload(weighted_sum)
             upload.release_spill_file()
             self._update_usage(staged, -1)
 
     def remove_uploads(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
         for upload_id in list(filter(is_obsolete, self.uploads)):
             self._remove_chunks(self.uploads.pop(upload_id), lambda _: True)
+        self.remove_speculative_sums(is_obsolete)
+
+    def remove_speculative_sums(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
+        self._speculative_sums.remove_sums(is_obsolete)
 
     def remove_moved_chunks(self, owned_indexes: Container[int]) -> None:
         """Free the space that the grants of an earlier placement reserved."""
+        self.remove_speculative_sums(lambda _: True)  # a chunk may return with other content
         for upload in self.uploads.values():
             moved_indexes = {
                 index
@@ -246,10 +308,8 @@ class Staging:
             raise RequestError(ErrorCode.MISSING_STATE, detail)
         return upload.chunks[chunk.index]
 
-    async def _read_payload(self, upload_id: SequenceId, staged: StagedChunk) -> Payload:
+    async def _read_spilled_payload(self, upload_id: SequenceId, staged: StagedChunk) -> Payload:
         chunk, upload = staged.chunk, self.uploads.get(upload_id)
-        if staged.content is not None:
-            return Payload(staged.encoding, chunk.value_count, staged.content)
         if upload and upload.spill_file:
             read = partial(upload.spill_file.read_upload, upload.locate_chunk(chunk), staged.size)
             with contextlib.suppress(OSError):
@@ -265,7 +325,7 @@ class Staging:
             self._update_usage(upload.chunks.pop(index), -1)
 
     def _update_usage(self, staged: StagedChunk, sign: int) -> None:
-        if staged.content is None:
+        if staged.payload is None:
             self.disk_bytes += sign * staged.size
         else:
             self.memory_bytes += sign * staged.size

@@ -9,6 +9,7 @@ from blockfed.protocol.rpc import Empty, FrameHeader, FrameReader, Peer
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
 from blockfed.server.worker.state import WorkerState
+from blockfed.transport.connections.session import allocate_buffer
 
 MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
 # A partly received chunk is progress, unless its stream trickles or its upload stages nothing.
@@ -80,11 +81,12 @@ class UploadHandlers:
                 raise RequestError(ErrorCode.STALE_GRANT, detail)
 
         check_ownership()
-        payload = Payload(encoding, chunk.value_count, await frames.read_payload())
+        payload = Payload(encoding, chunk.value_count, allocate_buffer(header.size))
+        checksum = await frames.read_payload_into(payload.content)
         is_new = chunk.index not in upload.chunks
         upload.discarded_chunk_count = MAX_DISCARDED_CHUNKS  # stays so if refused or repeated
         await self._staging.add_chunk(
-            upload, chunk, payload, check_ownership, is_foreign=is_foreign()
+            upload, chunk, payload, checksum, check_ownership, is_foreign=is_foreign()
         )
         if is_new:  # a refused chunk is no progress, or its retries would keep the grant for ever
             self.active_upload_ids.add(upload_id)

@@ -7,6 +7,7 @@ A copy that is part of a sum has precedence, because the sum's other members dep
 from collections import defaultdict
 from collections.abc import Iterable
 
+from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.protocol.workers import PREPARE, Prepare, StagedSummary, WorkerInfo
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.rules.uploads import PendingUpload, PreparedUpload
@@ -20,7 +21,9 @@ async def prepare_uploads(
     upload_ids = {upload: upload.grant.upload_id for upload in uploads if upload.grant}
     if not upload_ids:
         return {}
-    placement = assignment.placement
+    placement, state_store = assignment.placement, context.state_store
+    has_hints = state_store.state.feature_level >= 4
+    weight_factors = tuple(_predict_weight_factor(context, u) for u in upload_ids if has_hints)
     delegates: list[dict[int, dict[int, str]]] = [defaultdict(dict) for _ in upload_ids]
     # By worker, then by upload.
     delegated_indexes: dict[int, list[list[int]]] = defaultdict(lambda: [[] for _ in upload_ids])
@@ -35,9 +38,15 @@ async def prepare_uploads(
                 assignment_id=assignment.id,
                 upload_ids=tuple(upload_ids.values()),
                 delegated_indexes=tuple(map(tuple, delegated_indexes.get(worker_index, ()))),
+                weight_factors=weight_factors,
             )
 
-        replies = await context.group.send_commands(placement.workers, PREPARE, build_command)
+        replies = await context.group.send_commands(
+            placement.workers,
+            PREPARE,
+            build_command,
+            bytes_per_worker=context.layout.size * len(upload_ids) / 10 / len(placement.workers),
+        )
         return list(zip(*(reply.summaries for reply in replies), strict=True))
 
     summaries = await request_summaries()
@@ -60,6 +69,12 @@ async def prepare_uploads(
         results[upload] = PreparedUpload(parts, upload_delegates, len(chunks))
         context.uploads.adopt_sums(upload, results[upload])
     return results
+
+
+def _predict_weight_factor(context: LeaderContext, upload: PendingUpload) -> float:
+    site = context.state_store.sites.get(upload.site)
+    staleness = context.state_store.round.number - 1 - upload.declaration.base.number
+    return compute_weight_factor(site.weight_multiplier if site else 1, max(staleness, 0))
 
 
 async def resume_uploads(context: LeaderContext, assignment: Assignment) -> None:
