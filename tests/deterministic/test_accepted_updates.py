@@ -133,9 +133,13 @@ def test_round_with_an_offline_voided_site_ends_despite_repeated_mask_outages():
             for node in simulation.cluster.mask_nodes:
                 simulation.injector.crash_node(node, 3)
             with pytest.raises(RequestError, match="unavailable"):
-                await run_on_leader(simulation, get_context(simulation).masks.fetch_limits())
+                await run_on_leader(
+                    simulation, get_context(simulation).aggregation.masks.fetch_limits()
+                )
             await asyncio.sleep(4)
-            await run_on_leader(simulation, get_context(simulation).masks.fetch_limits())
+            await run_on_leader(
+                simulation, get_context(simulation).aggregation.masks.fetch_limits()
+            )
 
         assert simulation.auditor.state.latest.number >= number
 

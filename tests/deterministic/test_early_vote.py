@@ -52,7 +52,7 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
     voter = early_vote.CandidatePrefetcher(
         SimpleNamespace(
             layout=layout,
-            masks=None,
+            aggregation=SimpleNamespace(can_finalize_early=True),
             state_store=state_store,
             schedule=Schedule(0, 600, 600),
             uploads=(uploads := UploadQueue()),

@@ -17,6 +17,7 @@ from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.workers import Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
+from blockfed.server.coordinator.rules.aggregation import Aggregation
 from blockfed.server.coordinator.rules.schedule import Schedule
 from blockfed.server.coordinator.rules.uploads import CompactedUploads
 from blockfed.server.coordinator.state.lease_writer import LeaseWriter
@@ -34,7 +35,6 @@ from blockfed.server.coordinator.workers.group import (
 from blockfed.server.coordinator.workers.pool import WorkerPool
 from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
-from blockfed.server.mask_client import MaskClient
 from blockfed.server.metadata.leadership import Leadership
 
 TICK_SECONDS = 0.25  # the longest wait of a control loop for its signal
@@ -62,11 +62,7 @@ class LeaderContext(LeaderTerm):
         self.federation = federation
         self.replicas = replicas
         self.network = network
-        self.masks = (
-            MaskClient(network, federation.mask_nodes, self._handle_mask_recovery)
-            if federation.secure_aggregation
-            else None
-        )
+        self.aggregation = Aggregation()
         self.masking_hints = MaskingHints(state_store)
         self.persisted = PersistenceTracker(state_store)
         self.witnesses = witnesses
@@ -258,12 +254,6 @@ class LeaderContext(LeaderTerm):
             return False
         is_checked = self.get_holder_ids() == table.checked_holder_ids
         return not is_checked or bool(table.list_unchecked_updates())
-
-    def _handle_mask_recovery(self) -> None:
-        """Await the voided sites again: before the seal, each resend needs the mask service."""
-        if not self.state_store.round.is_sealed and (sites := self.state_store.list_voided_sites()):
-            self.schedule.restart_extension("mask_outage")
-            self.schedule.extend_for_sites(sites, get_monotonic_time())
 
     def _record_lost_worker(self, worker: WorkerInfo) -> None:
         node = worker.address.node

@@ -7,19 +7,12 @@ from typing import NoReturn
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.model.schema import format_names
 from blockfed.model.version import VersionRecord
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import GrantClaims
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
-from blockfed.server.coordinator.masking.masked_round import (
-    find_envelope_faults,
-    monitor_mask_service,
-    record_seal,
-    release_mask_sums,
-    run_mask_hints,
-)
 from blockfed.server.coordinator.persistence.copies import run_repairs
 from blockfed.server.coordinator.persistence.replay import monitor_failed_replays, run_replays
 from blockfed.server.coordinator.rounds.assignment import assign_chunks
@@ -64,9 +57,8 @@ class RoundScheduler:
                 run_replays(context),
                 monitor_failed_replays(context),
                 run_repairs(context),
-                *([monitor_mask_service(context, context.masks)] if context.masks else []),
                 run_compactions(context),
-                *(run_mask_hints(context, node) for node in context.federation.mask_nodes),
+                *context.aggregation.list_control_loops(),
             )
         finally:
             await self._prefetcher.cancel_vote()
@@ -163,10 +155,10 @@ class RoundScheduler:
 
     async def _run_batch(self, assignment: Assignment, batch: list[PendingUpload]) -> None:
         context, faults = self._context, {}
-        if context.masks and not context.state_store.round.is_sealed:
+        if not context.state_store.round.is_sealed:
             context.set_activity("the mask service to check a batch's envelopes")
-            envelopes = {upload.site: upload.declaration.envelope for upload in batch}
-            faults = await find_envelope_faults(context, envelopes)
+            declarations = {upload.site: upload.declaration for upload in batch}
+            faults = await context.aggregation.validate_updates(declarations)
         context.set_activity("the workers to fold a batch of updates")
         with context.group.reassign_on_error():
             await run_batch(context, assignment, batch, faults)
@@ -207,17 +199,9 @@ class RoundScheduler:
             )
 
         await self._prefetcher.cancel_vote()
-        if context.masks and sealed.buffer_weights:
-            if not sealed.round.is_sealed:
-                await record_seal(context, sealed, is_still_valid)
-                return  # the next step commits, like that of a new leader
-            sealed = await release_mask_sums(context, context.masks, sealed)
-        elif context.masks and not (sealed.round.is_sealed or context.schedule.is_close_requested):
-            # No site can submit without the service, and each version would age their updates.
-            context.set_activity("the mask service, without which no site can submit")
-            await context.masks.fetch_limits()
-            if not is_still_valid():  # the end of an outage restarts the extension
-                return
+        if not await context.aggregation.seal_round(sealed, is_still_valid):
+            return
+        sealed = await context.aggregation.release_sums(sealed)
         for block, outliers in sealed.outlier_sites.items():
             logger.warning("the guard holds block %s because of %s", block, format_names(outliers))
         candidate = await self._finalize_round(assignment, sealed)
@@ -229,9 +213,7 @@ class RoundScheduler:
             with context.group.reassign_on_error():
                 return await finalize_round(context, assignment, sealed)
         except RequestError as error:
-            if error.code is ErrorCode.NO_QUORUM and error.node and context.masks:
-                await context.masks.fetch_limits()  # raises if the service itself is down
-                context.group.pool.suspend_machine(error.node, str(error))
+            await context.aggregation.handle_finalize_error(error)
             raise
 
     def _get_cutoff(self, now: float) -> float | None:

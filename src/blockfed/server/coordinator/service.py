@@ -26,6 +26,7 @@ from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.feature_level import maintain_feature_level
+from blockfed.server.coordinator.masking.masked_round import MaskedAggregation
 from blockfed.server.coordinator.records import (
     STATE_KEY,
     ClusterState,
@@ -237,6 +238,8 @@ class Coordinator:
             self._throttle,
             self._prober,
         )
+        if config := self._federation.secure_aggregation:
+            self.context.aggregation = MaskedAggregation(self.context, config)
         self._has_term_started = True
         self._term_started.notify()
         mask_nodes = self._federation.mask_nodes

@@ -6,15 +6,15 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import MaskingParameters
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.masking.masked_round import MaskedAggregation
 from blockfed.server.coordinator.records import CAPACITY_COMMAND
 from blockfed.server.coordinator.state.audit import build_action
 
 
 async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -> MaskingParameters:
-    site, config = await context.get_enrolled_site(peer), context.federation.secure_aggregation
-    if config is None or context.masks is None:
-        raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
-    state_store, limits = context.state_store, await context.masks.fetch_limits()
+    site, aggregation = await context.get_enrolled_site(peer), _get_aggregation(context)
+    state_store, config = context.state_store, aggregation.config
+    limits = await aggregation.masks.fetch_limits()
     if site.name in limits.weight_limits and not state_store.weight_capacity.is_fixed:
         await state_store.fix_weight_capacity(limits)
     capacity = state_store.weight_capacity.select_value(limits)
@@ -36,10 +36,9 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
 async def set_weight_capacity(context: LeaderContext, peer: Peer, request: CapacityChange) -> Empty:
     """Change the scales, if the leader knows no pending update that has the old ones."""
     state_store, capacity = context.state_store, request.weight_capacity
-    if context.masks is None:
-        raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
+    masks = _get_aggregation(context).masks
     await context.confirm_leadership()
-    total_limit = (await context.masks.fetch_limits()).total_weight_limit
+    total_limit = (await masks.fetch_limits()).total_weight_limit
 
     def check_change() -> None:
         if state_store.state.feature_level < 4:
@@ -63,6 +62,12 @@ async def set_weight_capacity(context: LeaderContext, peer: Peer, request: Capac
     action = build_action(peer, CAPACITY_COMMAND, weight_capacity=capacity)
     await state_store.change_weight_capacity(capacity, check_change, action)
     return Empty()
+
+
+def _get_aggregation(context: LeaderContext) -> MaskedAggregation:
+    if not isinstance(context.aggregation, MaskedAggregation):
+        raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
+    return context.aggregation
 
 
 def _list_pending_sites(context: LeaderContext) -> set[str]:

@@ -9,7 +9,6 @@ from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import Declaration, GrantClaims, UpdateState, UploadPlan
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.masking.masked_round import ensure_weight_capacity
 from blockfed.server.coordinator.persistence.copies import restore_copies
 from blockfed.server.coordinator.persistence.inventory import locate_chunks
 from blockfed.server.coordinator.records import PersistedUpdate
@@ -32,7 +31,8 @@ async def persist_update(
     """Advance the update's transfer, and reply once the site must act or the poll ends."""
     site, state_store = await context.get_enrolled_site(peer), context.state_store
     declaration, completion = request.declaration, request.completion
-    await ensure_weight_capacity(context)
+    while await context.aggregation.prepare_validation(declaration):
+        pass
     status = await state_store.look_up_update(site.name, declaration)
     if status and status.state is not UpdateState.ACCEPTED:
         return PersistStatus(is_durable=True)

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Container, Iterator, Mapping, Sequence
 from dataclasses import replace
 from typing import NoReturn
 
-from blockfed.concurrency import run_all
+from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.ledger import HoldReason
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
@@ -21,13 +22,17 @@ from blockfed.protocol.masks import (
     contains_chunk,
 )
 from blockfed.protocol.rpc import Address, Empty
-from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.protocol.sites import Declaration, Refusal, build_refusal
+from blockfed.protocol.workers import Unmasking
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.records import BatchRecord
+from blockfed.server.coordinator.rules.acceptances import Acceptance
+from blockfed.server.coordinator.rules.aggregation import Aggregation
 from blockfed.server.coordinator.rules.dominant_sites import (
     describe_withholding,
     list_withheld_blocks,
 )
+from blockfed.server.coordinator.rules.envelopes import compute_scales
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_timeout
@@ -38,31 +43,106 @@ MONITOR_INTERVAL_SECONDS = 2
 logger = logging.getLogger(__name__)
 
 
-async def find_envelope_faults(
-    context: LeaderContext, envelopes_by_site: Mapping[str, Envelope | None]
-) -> dict[str, Refusal]:
-    """Return, by site, a refusal for each envelope that the mask service would not seal."""
-    envelopes = {site: envelope for site, envelope in envelopes_by_site.items() if envelope}
-    if context.masks is None or not envelopes:
-        return {}
+class MaskedAggregation(Aggregation):
+    has_wide_sums = True
+    can_finalize_early = False  # no sum can be unmasked before the seal
+
+    def __init__(self, context: LeaderContext, config: SecureAggregationConfig) -> None:
+        self.config = config
+        self.masks = MaskClient(context.network, context.federation.mask_nodes, self._await_resends)
+        self._context = context
+
+    async def prepare_validation(self, declaration: Declaration) -> bool:
+        """Fix the capacity for an update that was masked under a leader of release 0.3.1."""
+        if not declaration.envelope or self._context.state_store.weight_capacity.is_fixed:
+            return False
+        with _report_as_unavailable():
+            await self._context.state_store.fix_weight_capacity(await self.masks.fetch_limits())
+        return True
+
+    async def validate_updates(
+        self, updates: Mapping[str, Declaration | Acceptance]
+    ) -> dict[str, Refusal]:
+        """Refuse each envelope that the mask service would not seal."""
+        envelopes = {site: update.envelope for site, update in updates.items() if update.envelope}
+        with _report_as_unavailable():
+            faults = await self.masks.check_envelopes(envelopes)
+            faults |= await _find_withholding_sites(self._context, self.masks, envelopes, faults)
+        return {
+            site: build_refusal(RefusalReason.INVALID_ENVELOPE, f) for site, f in faults.items()
+        }
+
+    async def seal_round(self, snapshot: RoundSnapshot, is_still_valid: Callable[[], bool]) -> bool:
+        """Fix the members in etcd, unless one is refused or `is_still_valid` abandons the round."""
+        context = self._context
+        if snapshot.round.is_sealed:
+            return True
+        if not snapshot.buffer_weights:
+            # No site can submit without the service, and each version would age their updates.
+            if not context.schedule.is_close_requested:
+                context.set_activity("the mask service, without which no site can submit")
+                await self.masks.fetch_limits()
+            return is_still_valid()  # the end of an outage restarts the extension
+        context.set_activity("the mask service to check the round's envelopes")
+        # After the seal, a member that has left the service's roster would hold all of its blocks.
+        if faults := await self.validate_updates(context.updates.members):
+            cause = f"the mask service refuses {format_names(faults)}"
+            await discard_accumulators(context, faults, cause)
+        else:
+            batch_id, sections = context.issue_sequence_id(), _list_sections(snapshot)
+            seal = BatchRecord(batch_id=batch_id, sealed_sections=sections)
+            await context.state_store.record_batch(seal, {}, is_still_valid)
+        return False  # the next step commits, like that of a new leader
+
+    async def release_sums(self, snapshot: RoundSnapshot) -> RoundSnapshot:
+        """Have the service seal the recorded members, and hold each block that cannot be unmasked.
+
+        Every leader sends the same request. A later change of settings or sites only holds blocks.
+        """
+        context, members = self._context, snapshot.round.updates
+        if not snapshot.round.is_sealed:
+            return snapshot
+        envelopes = tuple(m.envelope for m in context.updates.members.values() if m.envelope)
+        scales = compute_scales(self.config, envelopes[0].header.weight_capacity)
+        unmasking = Unmasking(round_number=snapshot.round.number, scales=scales)
+        snapshot = _restrict_to_sealed_sections(replace(snapshot, unmasking=unmasking))
+        for sites, reason in (
+            (members.keys() - context.state_store.sites.keys(), HoldReason.SEALED_SITE_REVOKED),
+            (members.keys() - context.updates.folded.keys(), HoldReason.SEALED_UPDATE_LOST),
+        ):
+            blocks = (block for site in sites for block in members[site].example_counts)
+            snapshot = snapshot.hold_blocks(blocks, reason)
+        if not snapshot.buffer_weights:
+            return snapshot
+        context.set_activity("the mask service to seal the round")
+        number, sections = snapshot.round.number, snapshot.round.sealed_sections
+        request = SealRequest(round_number=number, envelopes=envelopes, sections=sections)
+        withheld = set(_list_sections(snapshot)).difference(await _send_seal(self.masks, request))
+        return snapshot.hold_blocks((s.block for s in withheld), HoldReason.MASK_SUM_WITHHELD)
+
+    async def handle_finalize_error(self, error: RequestError) -> None:
+        if error.code is ErrorCode.NO_QUORUM and error.node:
+            await self.masks.fetch_limits()  # raises if the service itself is down
+            self._context.group.pool.suspend_machine(error.node, str(error))
+
+    def list_control_loops(self) -> list[Awaitable[NoReturn]]:
+        hints = (run_mask_hints(self._context, node) for node in self.masks.nodes)
+        return [monitor_mask_service(self._context, self.masks), *hints]
+
+    def _await_resends(self) -> None:
+        """Call this after an outage: before the seal, each resend needs the mask service."""
+        state_store, schedule = self._context.state_store, self._context.schedule
+        if not state_store.round.is_sealed and (sites := state_store.list_voided_sites()):
+            schedule.restart_extension("mask_outage")
+            schedule.extend_for_sites(sites, get_monotonic_time())
+
+
+@contextlib.contextmanager
+def _report_as_unavailable() -> Iterator[None]:
     try:
-        faults = await context.masks.check_envelopes(envelopes)
-        faults = await _find_withholding_sites(context, context.masks, envelopes, faults) | faults
+        yield
     except RequestError as error:  # a site would take a permanent error for its own fault
         raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
-    return {
-        site: build_refusal(RefusalReason.INVALID_ENVELOPE, fault) for site, fault in faults.items()
-    }
-
-
-async def ensure_weight_capacity(context: LeaderContext) -> None:
-    """Fix the capacity for an update that was masked under a leader of release 0.3.1."""
-    while context.masks and not context.state_store.weight_capacity.is_fixed:
-        try:
-            limits = await context.masks.fetch_limits()
-        except RequestError as error:
-            raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
-        await context.state_store.fix_weight_capacity(limits)
 
 
 async def _find_withholding_sites(
@@ -85,54 +165,6 @@ async def _find_withholding_sites(
         and site not in open_round.updates
         and (fault := describe_withholding(open_round, settings, limits, envelope.header))
     }
-
-
-async def record_seal(
-    context: LeaderContext, sealed: RoundSnapshot, is_still_valid: Callable[[], bool]
-) -> None:
-    """Fix the round's members in etcd, unless one is refused or `is_still_valid` abandons it."""
-    context.set_activity("the mask service to check the round's envelopes")
-    envelopes = {site: member.envelope for site, member in context.updates.members.items()}
-    # After the seal, a member that has left the service's roster would hold all of its blocks.
-    if faults := await find_envelope_faults(context, envelopes):
-        await discard_accumulators(
-            context, faults, f"the mask service refuses {format_names(faults)}"
-        )
-        return
-    record = BatchRecord(
-        batch_id=context.issue_sequence_id(), updates=(), sealed_sections=_list_sections(sealed)
-    )
-    await context.state_store.record_batch(record, {}, is_still_valid)
-
-
-async def release_mask_sums(
-    context: LeaderContext, masks: MaskClient, sealed: RoundSnapshot
-) -> RoundSnapshot:
-    """Have the service seal the recorded members, and hold each block that cannot be unmasked.
-
-    Every leader sends the same request. A later change of settings or sites can only hold blocks.
-    """
-    open_round = context.state_store.round
-    members = context.updates.members
-
-    def list_blocks(sites: Iterable[str]) -> list[str]:
-        return [block for site in sites for block in members[site].update.example_counts]
-
-    sealed = _restrict_to_sealed_sections(sealed)
-    revoked_sites = members.keys() - context.state_store.sites.keys()
-    sealed = sealed.hold_blocks(list_blocks(revoked_sites), HoldReason.SEALED_SITE_REVOKED)
-    lost_sites = members.keys() - open_round.updates.keys()
-    sealed = sealed.hold_blocks(list_blocks(lost_sites), HoldReason.SEALED_UPDATE_LOST)
-    if not sealed.buffer_weights:
-        return sealed
-    context.set_activity("the mask service to seal the round")
-    request = SealRequest(
-        round_number=open_round.number,
-        envelopes=tuple(member.envelope for member in members.values() if member.envelope),
-        sections=open_round.sealed_sections,
-    )
-    withheld = set(_list_sections(sealed)).difference(await _send_seal(masks, request))
-    return sealed.hold_blocks((section.block for section in withheld), HoldReason.MASK_SUM_WITHHELD)
 
 
 async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:

@@ -10,10 +10,9 @@ from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
-from blockfed.protocol.workers import FINALIZE, Finalize, Unmasking
+from blockfed.protocol.workers import FINALIZE, Finalize
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
-from blockfed.server.coordinator.rules.envelopes import compute_scales
 from blockfed.server.coordinator.rules.optimizer_resets import (
     clear_optimizer_state,
     list_reset_blocks,
@@ -34,11 +33,7 @@ async def finalize_round(
     placement = assignment.placement
     old_chunks = sealed.index_old_chunks()
     step_encoding = context.state_store.encodings.step_encoding
-    sequence_id, unmasking = context.issue_sequence_id(), None
-    if sealed.round.is_sealed and (config := context.federation.secure_aggregation):
-        capacity = next(iter(context.updates.members.values())).weight_capacity or 0
-        scales = compute_scales(config, capacity)
-        unmasking = Unmasking(round_number=sealed.round.number, scales=scales)
+    sequence_id = context.issue_sequence_id()
     context.set_activity("the workers to compute the new version")
     replies = await context.group.send_commands(
         placement.workers,
@@ -53,7 +48,7 @@ async def finalize_round(
             total_weights=dict(sealed.buffer_weights),
             parameter_weights=dict(sealed.parameter_weights),
             step_encoding=step_encoding,
-            unmasking=unmasking,
+            unmasking=sealed.unmasking,
         ),
         bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
     )

@@ -51,8 +51,8 @@ class CandidatePrefetcher:
         state_store, uploads = self._context.state_store, self._context.uploads.by_site.values()
         if self._copy_seconds < MIN_COPY_SECONDS or self.is_voting or state_store.state.is_paused:
             return {}
-        if self._context.masks:
-            return {}  # no sum can be unmasked before the seal
+        if not self._context.aggregation.can_finalize_early:
+            return {}
         counts = state_store.round.contributor_counts
         if not self.is_deadline_near(now):
             return self._extend_last_batch_ids(

@@ -15,7 +15,7 @@ from blockfed.model.ledger import HoldReason, Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.membership import SiteRecord
-from blockfed.protocol.workers import FinalizeReply
+from blockfed.protocol.workers import FinalizeReply, Unmasking
 from blockfed.server.coordinator.rules.example_threshold import find_smallest_cohorts
 from blockfed.server.coordinator.rules.guard_samples import record_samples
 from blockfed.server.coordinator.rules.optimizer_resets import clear_optimizer_state
@@ -36,6 +36,7 @@ class RoundSnapshot:
     outlier_sites: Mapping[str, tuple[str, ...]]  # by block that the guard holds
     sites: Mapping[str, SiteRecord]  # the enrolled ones
     reset_blocks: Collection[str] = ()  # whose optimizer was replaced in this round
+    unmasking: Unmasking | None = None  # set by `release_sums`
 
     @property
     def old_entries(self) -> dict[str, BlockEntry]:

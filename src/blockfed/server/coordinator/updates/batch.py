@@ -251,7 +251,7 @@ async def _fold_batch(
             parents=context.state_store.round.last_batch_ids,
             members=own_members,
             delegates=tuple(other for other in workers if other.worker_id in delegate_ids),
-            has_wide_sums=context.masks is not None,
+            has_wide_sums=context.aggregation.has_wide_sums,
         )
 
     await context.group.send_commands(

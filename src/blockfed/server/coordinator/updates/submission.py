@@ -15,10 +15,6 @@ from blockfed.protocol.sites import (
     UploadPlan,
 )
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.masking.masked_round import (
-    ensure_weight_capacity,
-    find_envelope_faults,
-)
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.workers.admission import ABSENT_SITE_SECONDS
 
@@ -27,11 +23,10 @@ async def advance_update(
     context: LeaderContext, site: SiteRecord, request: SubmitRequest
 ) -> UpdateStatus:
     state_store, declaration = context.state_store, request.declaration
-    fault, is_envelope_checked = request.fault, declaration.envelope is None
+    fault, is_validated = request.fault, False
     while (status := await state_store.look_up_update(site.name, declaration)) is None:
         state_store.check_refusal_limit(site.name)
-        if context.masks and declaration.envelope and not state_store.weight_capacity.is_fixed:
-            await ensure_weight_capacity(context)
+        if await context.aggregation.prepare_validation(declaration):
             continue
         if not (fault or state_store.check_declaration(site, declaration)):
             upload = context.uploads.by_site.get(site.name)
@@ -41,10 +36,10 @@ async def advance_update(
                 return UpdateStatus(state=UpdateState.WAITING)
             if awaited_id := state_store.find_predecessor(site.name, declaration):
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
-            if is_envelope_checked or state_store.round.has_sealed_update(site.name, declaration):
+            if is_validated or state_store.round.has_sealed_update(site.name, declaration):
                 return _advance_upload(context, _start_upload(context, site, declaration), request)
-            faults = await find_envelope_faults(context, {site.name: declaration.envelope})
-            fault, is_envelope_checked = faults.get(site.name), True
+            faults = await context.aggregation.validate_updates({site.name: declaration})
+            fault, is_validated = faults.get(site.name), True
             continue
         if upload := context.updates.get_update(site.name, declaration.update_id).upload:
             if upload.completion:  # a refusal now would discard the whole fold
