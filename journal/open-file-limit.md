@@ -22,3 +22,9 @@ limit of 64 and rounds that wait for every site, the test was stopped unfinished
 A node at its limit is therefore slow, and the log still asks for a higher one. The reserve does not bound the node's own files or relayed calls.
 Refused sites are not queued, so their wait has no bound. With 150 sites, three replicas and two workers, each node limited to 128, on an overloaded machine,
 six versions committed and no node logged an error, but at least one site waited over 90 s for its outcome.
+
+## An independent check
+
+120 sites repeated a fetch, a submission and a wait for 90 s, against one replica with a limit of 128. A round closed every 10 s, with S = 3, on an overloaded machine.
+No site starved: 106 counted twice and 14 once, and no call failed. A cycle took 53 s at the median and at most 81 s. The sites' warnings named the limit.
+`status` had no alert for it, and now has one for a replica. A queue of refused sites was not built: it would bound the wait, but not shorten it, and a higher limit removes it.

@@ -42,3 +42,5 @@ def test_rounds_commit_with_more_sites_than_free_descriptors(tmp_path):
         np.testing.assert_allclose(actual, initial + step_count * DELTA, rtol=0, atol=1e-5)
         assert f"limit of {FILE_LIMIT} open files" in leader.read_log()
         assert "Too many open files" not in leader.read_log()
+        alerts = federation.cluster.operator.get_status(TIMEOUT).alerts
+        assert f"limit of {FILE_LIMIT} open files" in " ".join(alerts)

@@ -49,9 +49,14 @@ class FileLimit:
     def log_warning(self) -> None:
         if time.monotonic() - self._warned_at >= WARNING_INTERVAL_SECONDS:
             self._warned_at = time.monotonic()
-            logger.warning(
-                "near the limit of %d open files: refusing sites' new connections and closing "
-                "idle ones; raise the hard limit (`ulimit -Hn`, or LimitNOFILE in a systemd unit) "
-                "as in docs/sizing.md, and restart this node",
-                self.descriptor_count,
-            )
+            logger.warning("%s", self.find_alert())
+
+    def find_alert(self) -> str | None:
+        """Return the warning while it repeats."""
+        if time.monotonic() - self._warned_at > 2 * WARNING_INTERVAL_SECONDS:
+            return None
+        return (
+            f"near the limit of {self.descriptor_count} open files: refusing sites' new "
+            "connections and closing idle ones; raise the hard limit (`ulimit -Hn`, or LimitNOFILE "
+            "in a systemd unit) as in docs/sizing.md, and restart this node"
+        )

@@ -128,7 +128,7 @@ async def _serve_replica(
             supervisor.add_routes(replica.router)
         port = config.listen_port or config.address.port
         await stack.enter_async_context(
-            serve_router(replica.router, credentials, config.listen_host, port)
+            serve_router(replica.router, credentials, config.listen_host, port, replica.file_limit)
         )
         logger.info("serving as %s", config.address)
         services = [_run_until_shutdown(replica), *([supervisor.run()] if supervisor else [])]

@@ -44,6 +44,7 @@ from blockfed.server.replica.retained_versions import RetentionRecorder
 from blockfed.server.replica.version_store import VersionStore
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
+from blockfed.transport.file_limit import FileLimit
 
 POLL_INTERVAL_SECONDS = 0.25
 VOTE_POLL_SECONDS = 2
@@ -81,6 +82,7 @@ class Replica:
         self.state: ClusterState | None = None  # as last read from etcd
         self._state_read_at = get_monotonic_time()
         self.disk = DiskMonitor(data_directory)
+        self.file_limit = FileLimit()
         self._supervisor = supervisor  # None with an external etcd
         self._replicas = replicas
         self._network = network
@@ -368,7 +370,12 @@ class Replica:
 
     def get_status(self) -> ReplicaStatus:
         disk_alert = self.disk.find_alert()
-        alerts = (*self._alerts.values(), disk_alert, self.coordinator.find_loss())
+        alerts = (
+            *self._alerts.values(),
+            disk_alert,
+            self.coordinator.find_loss(),
+            self.file_limit.find_alert(),
+        )
         disk_usage = shutil.disk_usage(self._chunks.directory)
         return ReplicaStatus(
             name=self.name,

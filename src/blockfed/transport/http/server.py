@@ -40,7 +40,11 @@ MAX_CONNECTION_BYTES = 128 << 30
 
 @asynccontextmanager
 async def serve_router(
-    router: Router, credentials: Credentials, host: str, port: int
+    router: Router,
+    credentials: Credentials,
+    host: str,
+    port: int,
+    file_limit: FileLimit | None = None,
 ) -> AsyncIterator[int]:
     """Serve `router` and yield the bound port. Leaving the context cancels running handlers."""
     family = socket.AF_INET6 if ":" in host else socket.AF_INET
@@ -51,7 +55,7 @@ async def serve_router(
     with listener:
         close_in_forked_children(listener)
         select_congestion_control(listener)
-        server = _Server(router, credentials, listener)
+        server = _Server(router, credentials, listener, file_limit or FileLimit())
         try:
             yield listener.getsockname()[1]
         finally:
@@ -61,13 +65,19 @@ async def serve_router(
 class _Server:
     """Runs one task for each connection of `listener`."""
 
-    def __init__(self, router: Router, credentials: Credentials, listener: socket.socket) -> None:
+    def __init__(
+        self,
+        router: Router,
+        credentials: Credentials,
+        listener: socket.socket,
+        file_limit: FileLimit,
+    ) -> None:
         self._router = router
         self._credentials = credentials
         self._listener = listener
         self._loop = asyncio.get_running_loop()
         self._streams: dict[asyncio.Task[None], TlsStream] = {}
-        self._file_limit = FileLimit()
+        self._file_limit = file_limit
         self._handshakes = PendingHandshakes(self._file_limit.descriptor_count)
         self._site_connections = SiteConnections(router, self._file_limit)
         self._sweep_task = asyncio.create_task(self._site_connections.run())
