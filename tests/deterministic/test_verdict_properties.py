@@ -6,6 +6,7 @@ order without a fault, and then in other orders and batches, with faults in the 
 
 import asyncio
 import contextlib
+import itertools
 import math
 import random
 from collections import Counter
@@ -15,8 +16,11 @@ from typing import NamedTuple
 import numpy as np
 import pytest
 
+from blockfed.codec.kernels import has_fused_norm
+from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingConfig
 from blockfed.protocol.errors import UpdateRefusedError
+from blockfed.server.worker.speculation import SpeculativeSums
 from blockfed.testing.history.probe import MASKING_CONFIG
 from tests.deterministic.combined import force_mechanisms
 from tests.deterministic.config import BASE_PROBE, draw_config
@@ -153,7 +157,8 @@ def check_seed(seed, is_masked):
 
         assert summarize_round(*actual) == summarize_round(outcomes, ledger), f"{seed=}, {variant=}"
         for block, health in actual[1].blocks.items():  # the workers applied those weights
-            assert health.step_norm == pytest.approx(ledger.blocks[block].step_norm, rel=1e-2)
+            expected_norm = pytest.approx(ledger.blocks[block].step_norm, rel=1e-2)
+            assert health.step_norm == expected_norm, f"step norm of {block}"
         counts += fault_counts
     counts.update(outcome for outcome in outcomes.values() if isinstance(outcome, str))
     counts.update(health.hold_reason or "advanced" for health in ledger.blocks.values())
@@ -167,3 +172,15 @@ def test_order_void_and_failover_change_no_verdict_weight_or_hold(is_masked):
 
     assert counts.keys() >= {"failovers", "resent_updates", "advanced", "outlier", "norm_outlier"}
     assert is_masked or "limited" in counts
+
+
+@pytest.mark.skipif(not has_fused_norm(Encoding.LOSSLESS), reason="no C extension")
+def test_speculative_sum_that_ignores_a_verdict_is_detected(monkeypatch):
+    def take_any_sum(speculative_sums, index, weights):
+        sums = (sums[index] for _, sums in speculative_sums._speculations if index in sums)
+        return next((total for total in sums if total.weights.keys() & weights.keys()), None)
+
+    monkeypatch.setattr(SpeculativeSums, "take_sum", take_any_sum)
+
+    with pytest.raises(AssertionError, match="step norm"):
+        list(map(check_seed, range(4 * SEED_COUNT), itertools.repeat(False)))
