@@ -8,6 +8,7 @@ from blockfed import UpdateRefusedError
 from blockfed.client.version_cache import VersionCache
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Frame
+from blockfed.testing.faults.chunk_files import corrupt_chunk, read_payloads
 from tests.cluster.federation import TIMEOUT, Federation, add_noise
 
 COUNTS = {"fusion": 1, "encoder.xray": 1}
@@ -207,8 +208,11 @@ def test_new_workers_serve_stored_steps_and_a_lost_step_costs_only_bytes(tmp_pat
     with start_federation(tmp_path, "int8", "int8") as federation:
         cluster, clients = federation.cluster, federation.add_clients(3)
         run_round(federation, clients)
-        lost_step = cluster.operator.get_record(1).manifest.blocks["fusion"].chunks[0].step
-        (cluster.replicas[0].data_directory / "chunks" / lost_step.digest).unlink()
+        data_directory = cluster.replicas[0].data_directory
+        snapshot_digests = {payload.digest for payload in read_payloads(data_directory)}
+        chunks = cluster.operator.get_record(1).manifest.blocks["fusion"].chunks
+        lost_step = next(c.steps[-1] for c in chunks if c.steps and c.digest in snapshot_digests)
+        corrupt_chunk(data_directory, lost_step.digest)
         for worker in cluster.workers:
             worker.kill()
             worker.start()

@@ -11,6 +11,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority
 from blockfed.storage.records import write_record
+from blockfed.testing.faults.chunk_files import list_intact_digests
 from tests.cluster.federation import TIMEOUT, Federation, add_noise, assert_is_mean
 
 BLOCKS = {"fusion": 1, "encoder.xray": 1}
@@ -84,7 +85,7 @@ def test_site_never_goes_back_and_old_tensors_are_deleted(federation):
     expected = set().union(*(operator.get_record(n).chunk_digests for n in retained_numbers))
     deadline = time.monotonic() + TIMEOUT
     for replica in federation.cluster.replicas:
-        while {path.name for path in (replica.data_directory / "chunks").iterdir()} != expected:
+        while list_intact_digests(replica.data_directory) != expected:
             assert time.monotonic() < deadline
             time.sleep(0.1)
 

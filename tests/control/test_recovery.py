@@ -13,6 +13,7 @@ from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
+from blockfed.testing.faults.chunk_files import corrupt_chunk
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import wait_until
 
@@ -36,7 +37,7 @@ def test_verify_finds_corruption_on_one_replica_which_then_repairs_it(tmp_path):
         assert "replica-2: all records and 2 retained" in run_command(cluster, "version", "verify")
         replica = next(node for node in cluster.replicas if node is not cluster.get_leader())
         digest = cluster.operator.get_record(2).manifest.blocks["trunk"].chunks[0].digest
-        (replica.data_directory / "chunks" / digest).write_bytes(b"corrupt")
+        corrupt_chunk(replica.data_directory, digest)
         next((replica.data_directory / "versions").glob("00000000-*")).write_text("corrupt")
 
         faults = verify_history(cluster.operator, 60).faults

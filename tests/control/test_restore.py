@@ -22,6 +22,7 @@ from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
+from blockfed.testing.faults.chunk_files import corrupt_chunk
 from tests.control.harness import create_cluster, run_command, submit_increment
 
 TIMEOUT = 60
@@ -139,7 +140,7 @@ def test_restore_expires_the_tokens(incident, caplog, uses_survivor):
 
 
 def test_backup_replaces_a_corrupt_chunk_of_the_survivor_and_no_source_changes(incident):
-    (incident.survivor / "chunks" / incident.digests[1]).write_bytes(b"corrupt")
+    corrupt_chunk(incident.survivor, incident.digests[1])
     (incident.survivor / "chunks" / "interrupted.tmp").touch()
     files = read_files(incident.backup, incident.survivor)
 
@@ -151,14 +152,14 @@ def test_backup_replaces_a_corrupt_chunk_of_the_survivor_and_no_source_changes(i
 
 
 def test_restore_names_a_release_without_an_intact_copy(incident, caplog):
-    (incident.survivor / "chunks" / incident.digests[4]).write_bytes(b"corrupt")
+    corrupt_chunk(incident.survivor, incident.digests[4])
 
     assert incident.restore().state.version_names == {}
     assert "the name 'clinical' is lost: version 4 has no intact copy" in caplog.text
 
 
 def test_only_revocations_apply_above_the_newest_intact_version(incident, caplog):
-    (incident.survivor / "chunks" / incident.digests[6]).write_bytes(b"corrupt")
+    corrupt_chunk(incident.survivor, incident.digests[6])
 
     result = incident.restore()
 

@@ -17,6 +17,7 @@ from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
+from blockfed.testing.faults.chunk_files import list_intact_digests
 from tests.control.harness import create_cluster, run_command
 from tests.support import wait_until
 
@@ -223,13 +224,14 @@ def test_lower_retention_frees_the_disk_without_a_commit(cluster, client):
     client.report_evaluation(evaluated := run_rounds(cluster, client, 1), {"auc": 0.9}, 10)
     run_rounds(cluster, client, 2)
     client.report_evaluation(run_rounds(cluster, client, 0), {"dice": 0.9}, 10)
-    chunk_directory = cluster.replicas[0].data_directory / "chunks"
+    data_directory = cluster.replicas[0].data_directory
     digest = cluster.operator.get_record(3, 60).manifest.blocks["trunk"].chunks[0].digest
+    assert digest in list_intact_digests(data_directory)
 
     change_settings(cluster, {"retention.recent_versions": 1})
 
     assert list_retained(cluster) == (0, evaluated.number, 4)
-    wait_until(lambda: not (chunk_directory / digest).exists(), 60)
+    wait_until(lambda: digest not in list_intact_digests(data_directory), 60)
 
 
 def test_first_report_of_a_federation_finds_its_version(cluster, client):

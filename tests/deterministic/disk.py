@@ -9,6 +9,8 @@ import os
 import shutil
 import stat
 
+from blockfed.testing.faults.chunk_files import read_payloads, select_payloads
+
 
 class Disk:
     def __init__(self, scheduler, directory):
@@ -67,12 +69,20 @@ class Disk:
         for directory, _, _ in os.walk(self.directory):
             self._listings[os.stat(directory).st_ino] = _list_directory(directory)
 
-    def corrupt_file(self, relative_path):
-        """Flip one bit in place."""
+    def corrupt_chunk(self, digest):
+        """Flip one bit in each copy of a chunk, and in each step that leads to it."""
+        for payload in select_payloads(read_payloads(self.directory), digest):
+            offset = payload.offset + self._scheduler.random.randrange(len(payload.content))
+            self.corrupt_file(f"chunks/{payload.file_name}", offset)
+
+    def corrupt_file(self, relative_path, offset=None):
+        """Flip one bit in place, by default at a random offset."""
         with (self.directory / relative_path).open("r+b") as file:
             content = bytearray(file.read())
             if content:  # a power loss can leave an empty file
-                content[self._scheduler.random.randrange(len(content))] ^= 1
+                content[
+                    self._scheduler.random.randrange(len(content)) if offset is None else offset
+                ] ^= 1
             file.seek(0)
             file.write(content)
             self._contents[os.fstat(file.fileno()).st_ino] = bytes(content)

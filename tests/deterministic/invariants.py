@@ -1,11 +1,11 @@
 """The checks that need to see inside the cluster: its disks, its store and its workers' memory."""
 
+import functools
 import json
 import re
 
 import numpy as np
 
-from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.workers import RECONCILE
 from blockfed.server.coordinator.records import (
@@ -16,10 +16,12 @@ from blockfed.server.coordinator.records import (
     ClusterState,
     PersistedUpdate,
 )
+from blockfed.testing.faults.chunk_files import parse_file, read_payloads, rebuild_contents
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+_parse_file = functools.lru_cache(1024)(parse_file)
 
 
 class Auditor:
@@ -32,7 +34,7 @@ class Auditor:
         self.destroyed_digests = {}
         self.corrupted_digests = {}
         # By replica and candidate: the files that were flipped after the first vote request.
-        self._exempt_digests = {}
+        self._exempt_files = {}
         self._stored_steps = {}  # by replica: its lossy steps at the commits since it lost data
         self._cluster = cluster
         self._workload = workload
@@ -46,10 +48,11 @@ class Auditor:
         cluster.consensus.write_observers.append(self._observe_write)
 
     def record_corruption(self, node, path):
-        digests = DIGEST_PATTERN.findall(path)
-        self.corrupted_digests.setdefault(node, set()).update(digests)
-        for exempt_digests in self._exempt_digests.get(node, {}).values():
-            exempt_digests.update(digests)
+        """Must precede the corruption of `path`."""
+        self.corrupted_digests.setdefault(node, set()).update(DIGEST_PATTERN.findall(path))
+        file = path, node.disk.read_durable_image()[path]
+        for exempt_files in self._exempt_files.get(node, {}).values():
+            exempt_files.append(file)
 
     def list_corrupt_replicas(self):
         """Return the replicas that have not yet recovered from an injected loss of data."""
@@ -61,8 +64,8 @@ class Auditor:
     def is_disk_complete(self, node):
         """Return whether `node` durably holds every record, and every retained version's chunks.
 
-        It must also hold each of their lossy steps that any replica has, or that one has stored
-        and no injected fault has removed.
+        It must also hold each lossy step of a recent version that any replica has, or that one
+        has stored and no injected fault has removed.
         """
         files = {replica: self.read_intact_files(replica) for replica in self._cluster.replicas}
         for replica in self.destroyed_digests | self.corrupted_digests:
@@ -72,24 +75,35 @@ class Auditor:
         return self._list_required_digests() | available_steps <= files[node].keys()
 
     def is_disk_minimal(self, node):
-        names = " ".join(path.name for path in node.disk.directory.rglob("*"))
+        """Return whether each file has something that a retained version needs."""
         kept_digests = self._list_required_digests() | self._list_lossy_steps()
-        return kept_digests.issuperset(DIGEST_PATTERN.findall(names))
+        payloads = read_payloads(node.disk.directory)
+        whole_digests, needed = {payload.digest for payload in payloads}, set()
+        while (
+            steps := {p for p in payloads if p.result_digest in kept_digests - whole_digests}
+            - needed
+        ):
+            needed |= steps
+            kept_digests |= {step.base_digest for step in steps}
+        kept_names = {p.file_name for p in payloads if p in needed or p.digest in kept_digests}
+        names = [path.name for path in node.disk.directory.rglob("*")]
+        return kept_names.issuperset(
+            name for name in names if name.endswith(".pack")
+        ) and kept_digests.issuperset(DIGEST_PATTERN.findall(" ".join(names)))
 
-    def read_intact_files(self, node):
-        """Return the content of the durable chunks and records on the disk of `node`, by digest."""
-        files = {}
-        for path, content in node.disk.read_durable_image().items():
-            if match := DIGEST_PATTERN.search(path):
-                digest = match.group()
-                if record := self._candidates.get(digest):
-                    documents = record.manifest_json, record.ledger_json
-                    is_intact = all(f"{text}\n".encode() in content for text in documents)
-                else:
-                    is_intact = compute_digest(content) == digest
-                if is_intact:
-                    files[digest] = content
-        return files
+    def read_intact_files(self, node, extra_files=()):
+        """Return the chunks and records that the durable files of `node` yield, by digest."""
+        records, payloads = {}, []
+        for path, content in (*node.disk.read_durable_image().items(), *extra_files):
+            if path.startswith("chunks/"):
+                payloads += _parse_file(path.removeprefix("chunks/"), content)
+            elif (match := DIGEST_PATTERN.search(path)) and (
+                record := self._candidates.get(match.group())
+            ):
+                documents = record.manifest_json, record.ledger_json
+                if all(f"{text}\n".encode() in content for text in documents):
+                    records[record.digest] = content
+        return records | rebuild_contents(payloads)
 
     def count_soft_state(self):
         """Return the number of staged uploads, accumulators and persisted updates."""
@@ -140,7 +154,9 @@ class Auditor:
         )
 
     def _list_lossy_steps(self):
-        manifests = (self.versions[number].manifest for number in self.state.retained_versions)
+        archived_numbers = self.state.archived_versions - self.state.recent_versions
+        numbers = set(self.state.retained_versions) - archived_numbers
+        manifests = (self.versions[number].manifest for number in numbers)
         chunks = [c for m in manifests for entry in m.blocks.values() for c in entry.chunks]
         chained_steps = {s.digest for c in chunks for s in c.steps if s.encoding != "lossless"}
         return chained_steps | {chunk.step.digest for chunk in chunks if chunk.step}
@@ -148,7 +164,7 @@ class Auditor:
     def _observe_step(self, step, is_reply, caller, callee, message):
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
-            self._exempt_digests.setdefault(callee, {}).setdefault(message.record.digest, set())
+            self._exempt_files.setdefault(callee, {}).setdefault(message.record.digest, [])
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
 
@@ -234,7 +250,8 @@ class Auditor:
             files = self.read_intact_files(node)
             contents |= files
             self._stored_steps.setdefault(node, set()).update(self._list_lossy_steps() & set(files))
-            digests = files.keys() | self._exempt_digests.get(node, {}).get(record.digest, set())
+            exempt_files = self._exempt_files.get(node, {}).get(record.digest)
+            digests = set(self.read_intact_files(node, exempt_files) if exempt_files else files)
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:
                 digests |= self.destroyed_digests.get(node, set())

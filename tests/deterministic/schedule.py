@@ -5,8 +5,10 @@ import contextlib
 import gc
 from dataclasses import dataclass
 from functools import partial
+from unittest import mock
 
 from blockfed.protocol.rpc import Role
+from blockfed.server.replica import chunk_writer
 from blockfed.testing.history import check_history, events
 from blockfed.testing.history.events import OPERATOR
 from tests.deterministic.acceptance_audit import AcceptanceAuditor
@@ -149,6 +151,8 @@ def run_schedule(seed, features=None, steps=None, *, config=None, scenario=injec
     is_native = seed % 4 > 1  # independent of the other choices, which follow `seed % 2`
     create_federation(config.probe)  # on the real disk and clock
     with simulate_environment(scheduler, is_native) as directory, contextlib.ExitStack() as stack:
+        if seed % 3:  # as in a large model: a file for each snapshot, written after the vote
+            stack.enter_context(mock.patch.object(chunk_writer, "SMALL_CHUNK_BYTES", 0))
         if "unchecked_client" in features:
             stack.enter_context(skip_client_finiteness_check())
         simulation = Simulation(scheduler, directory, config, features, steps)

@@ -80,7 +80,7 @@ def test_final_vote_repairs_chunks_that_were_corrupted_after_an_early_vote(monke
 
     async def scenario(simulation):
         await simulation.wait_for_progress()
-        versions, corrupted_paths = simulation.auditor.versions, []
+        versions, corrupted_digests = simulation.auditor.versions, []
 
         def corrupt_early_chunks(step, is_reply, _caller, node, request):
             if step == VOTE.path and not is_reply and not request.is_early:
@@ -88,12 +88,12 @@ def test_final_vote_repairs_chunks_that_were_corrupted_after_an_early_vote(monke
                     *(v.chunk_digests for v in versions)
                 )
                 for digest in sorted(digests & simulation.auditor.read_intact_files(node).keys()):
-                    corrupted_paths.append(f"chunks/{digest}")
-                    node.disk.corrupt_file(corrupted_paths[-1])
+                    corrupted_digests.append(digest)
+                    node.disk.corrupt_chunk(digest)
 
         simulation.cluster.fabric.step_observers.append(corrupt_early_chunks)
         await simulation.wait_for_progress()  # the auditor checks each commit against the disks
         simulation.cluster.fabric.step_observers.remove(corrupt_early_chunks)
-        assert corrupted_paths
+        assert corrupted_digests
 
     run_scenario(scenario)

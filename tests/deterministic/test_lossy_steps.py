@@ -4,6 +4,7 @@ from dataclasses import replace
 from random import Random
 
 from blockfed.model.config import EncodingConfig
+from blockfed.testing.faults.chunk_files import read_payloads
 from tests.deterministic.config import draw_config
 from tests.deterministic.schedule import run_schedule
 
@@ -21,12 +22,11 @@ def test_disks_are_complete_only_with_every_step():
         steps = auditor._list_lossy_steps()
         assert steps
         assert all(steps <= auditor.read_intact_files(node).keys() for node in replicas)
-        paths = [node.disk.directory / "chunks" / step for node in replicas for step in steps]
-        moved_paths = {
-            path: path.rename(path.with_name(f"{i}.old")) for i, path in enumerate(paths)
-        }
-        assert not any(map(auditor.is_disk_complete, replicas))
-        for path, moved_path in moved_paths.items():
-            moved_path.rename(path)
+        disks = [node.disk for node in replicas]
+        copies = [(d, p) for d in disks for p in read_payloads(d.directory) if p.digest in steps]
+        for is_intact in (False, True):  # the second flip undoes the first
+            for disk, copy in copies:
+                disk.corrupt_file(f"chunks/{copy.file_name}", copy.offset)
+            assert set(map(auditor.is_disk_complete, replicas)) == {is_intact}
 
     assert run_schedule(0, features=(), config=config, scenario=scenario).failures == []

@@ -203,7 +203,7 @@ def test_vote_repairs_a_corrupt_chunk_that_the_candidate_reuses():
         await asyncio.sleep(1)  # until every replica has stored it
         for node in simulation.cluster.replicas[1:]:
             for digest in sorted(record.chunk_digests):
-                node.disk.corrupt_file(f"chunks/{digest}")
+                node.disk.corrupt_chunk(digest)
 
         # The auditor fails this commit unless a majority of the disks holds it intact.
         number, operator = record.manifest.number, simulation.workload.operator

@@ -15,6 +15,7 @@ from blockfed.client.leases import VersionLease
 from blockfed.server.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
 from blockfed.server.replica import retained_versions
 from blockfed.storage.records import read_record, write_record
+from blockfed.testing.faults.chunk_files import list_intact_digests
 from blockfed.testing.faults.experiment import wait_until
 from blockfed.testing.faults.plan import Plan
 from blockfed.testing.history import Probe
@@ -44,9 +45,7 @@ def scenario(tmp_path_factory):
 
 
 def list_chunk_digests(scenario):
-    return {
-        path.name for r in scenario.cluster.replicas for path in r.data_directory.glob("chunks/*")
-    }
+    return set().union(*(list_intact_digests(r.data_directory) for r in scenario.cluster.replicas))
 
 
 @pytest.mark.parametrize("is_numbered", [False, True], ids=["latest", "numbered"])
@@ -94,6 +93,8 @@ def measure_file(path):
 def measure_resources(scenario):
     """Return each node's resident bytes, open files, and bytes on disk outside its history."""
     scenario.wait_for_replicas()
+    directories = [replica.data_directory for replica in scenario.cluster.replicas]
+    wait_until(lambda: not any(any(d.glob("chunks/*.pack")) for d in directories), "the snapshots")
     usage = {}
     for node in scenario.cluster.nodes:
         process = psutil.Process(node.pid)

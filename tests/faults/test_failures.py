@@ -9,6 +9,7 @@ import pytest
 
 from blockfed.protocol.sites import GET_VERSION, VersionRequest
 from blockfed.testing.faults import disks
+from blockfed.testing.faults.chunk_files import corrupt_chunk, list_intact_digests
 from blockfed.testing.faults.experiment import wait_until
 from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
 from tests.faults.harness import start_scenario
@@ -203,8 +204,8 @@ def test_replica_with_a_full_disk_declines_to_vote_and_raises_an_alert(scenario)
 def test_corrupt_chunks_are_never_served_and_are_repaired_from_a_peer(scenario):
     cluster = scenario.cluster
     digests = sorted(cluster.operator.get_record(scenario.number).chunk_digests)
-    paths = [  # each chunk stays intact on one replica only
-        replica.data_directory / "chunks" / digest
+    copies = [  # each chunk stays intact on one replica only
+        (replica.data_directory, digest)
         for index, digest in enumerate(digests)
         for replica in cluster.replicas
         if replica is not cluster.replicas[index % 3]
@@ -213,10 +214,14 @@ def test_corrupt_chunks_are_never_served_and_are_repaired_from_a_peer(scenario):
     [record_path] = cluster.replicas[0].data_directory.glob(f"versions/{scenario.number:08d}-*")
     record_content = record_path.read_bytes()
 
-    for path in [*paths, record_path]:
-        disks.corrupt_file(path, offset=100)
+    for data_directory, digest in copies:
+        corrupt_chunk(data_directory, digest, offset=100)
+    disks.corrupt_file(record_path, offset=100)
     scenario.restart_nodes(cluster.workers)  # they must read the version from the replicas
 
     scenario.assert_counted(finish_round(scenario, submit_and_go_offline(scenario)))
-    wait_until(lambda: all(map(disks.is_chunk_intact, paths)), "the scrub to repair every chunk")
+    wait_until(
+        lambda: all(digest in list_intact_digests(directory) for directory, digest in copies),
+        "the scrub to repair every chunk",
+    )
     wait_until(lambda: record_path.read_bytes() == record_content, "the repair of the record")

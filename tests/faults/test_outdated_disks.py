@@ -17,6 +17,7 @@ from blockfed.security.authority import CertificateAuthority
 from blockfed.server.metadata.identity import DiskIdentity
 from blockfed.server.worker.attestation import read_worker_attestation
 from blockfed.site.attestation import read_attestation
+from blockfed.testing.faults.chunk_files import list_intact_digests
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.operations.harness import run_as
 from tests.support import run_blockfed, wait_until
@@ -209,7 +210,7 @@ def test_replica_keeps_the_versions_that_its_etcd_data_lacks(tmp_path):
         replica.start()
 
         wait_until(lambda: "proves that version 1" in read_health(cluster), 30)
-        assert digests <= {path.name for path in (replica.data_directory / "chunks").iterdir()}
+        assert digests <= list_intact_digests(replica.data_directory)
         with pytest.raises(RequestError, match=f"{replica.name} still have .* --survivor"):
             cluster.operator.accept_loss(1, 60)
 

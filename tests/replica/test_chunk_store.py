@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from blockfed.model.record import compute_digest
-from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
 from blockfed.storage.direct_io import ALIGNMENT_BYTES, DIRECT_FLAG
 
 
@@ -21,7 +21,7 @@ def test_chunk_names_are_not_interned(tmp_path):
         assert store.read_chunk(digest) == payload
         store.remove_except(())
 
-    assert store.list_digests() == []
+    assert store.list_digests() == set()
     assert mock.call(digest) not in intern.call_args_list
 
 
@@ -30,7 +30,7 @@ def test_unreadable_chunk_counts_as_missing_but_is_kept(tmp_path):
     digest = compute_digest(payload)
     store.write_chunk(digest, payload)
 
-    with mock.patch("builtins.open", side_effect=OSError(errno.EIO, "Input/output error")):
+    with mock.patch("os.open", side_effect=OSError(errno.EIO, "Input/output error")):
         assert store.read_chunk(digest) is None
 
     assert store.list_missing_digests([digest]) == [digest]
@@ -46,8 +46,8 @@ def test_verification_reads_the_disk_instead_of_the_page_cache(tmp_path):
     with mock.patch("os.posix_fadvise") as advise:
         store.read_chunk(digest)
         assert advise.call_count == 0
-        assert store.read_chunk(digest, bypass_cache=True) == payload
-        assert advise.call_count == 2  # before the read, and after it
+        assert store.read_chunk(digest, DiskCheck()) == payload
+        assert advise.call_count == 1
 
 
 def test_failed_batch_of_small_chunks_leaves_no_file_and_can_be_repeated(tmp_path):
@@ -77,10 +77,10 @@ def test_chunk_of_any_size_and_alignment_is_read_back(tmp_path, monkeypatch, siz
     if not has_direct_io:
         monkeypatch.setattr(fcntl, "fcntl", refuse_direct_io)
     store.write_chunk(digest, payload)
-    store.write_chunk(digest, store.read_base(digest))  # an aligned buffer
+    store.write_chunk(digest, store.read_chunk(digest, DiskCheck()))  # an aligned buffer
 
     assert (tmp_path / digest).read_bytes() == payload
-    assert store.read_chunk(digest, bypass_cache=True) == payload
+    assert store.read_chunk(digest, DiskCheck()) == payload
 
 
 def test_chunks_leave_a_reserve_on_the_disk(tmp_path):
@@ -95,7 +95,7 @@ def test_chunks_leave_a_reserve_on_the_disk(tmp_path):
     with mock.patch("shutil.disk_usage", return_value=mock.Mock(total=100_000, free=3000)):
         store.write_chunk(digest, payload)
 
-    assert store.list_digests() == [digest]
+    assert store.list_digests() == {digest}
 
 
 def test_garbage_collection_ignores_other_entries(tmp_path):

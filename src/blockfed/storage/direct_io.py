@@ -17,17 +17,20 @@ DIRECT_FLAG: int = getattr(os, "O_DIRECT", 0)
 Transfer = Callable[[int, Sequence[memoryview]], int]  # `os.readv` or `os.writev`
 
 
-def read_directly(descriptor: int) -> memoryview:
-    """Return the content of a newly opened file, in a writable and aligned buffer."""
-    buffer = _allocate_buffer(os.fstat(descriptor).st_size)
-    return buffer[: _transfer_buffer(os.readv, descriptor, buffer)]
+def read_directly(descriptor: int, offset: int, size: int) -> memoryview:
+    """Return `size` bytes from `offset` on, or fewer at the file's end, in a writable buffer."""
+    start = offset % ALIGNMENT_BYTES
+    end = start + size
+    os.lseek(descriptor, offset - start, os.SEEK_SET)
+    buffer = allocate_buffer(end + -end % ALIGNMENT_BYTES)
+    return buffer[start : min(end, _transfer_buffer(os.readv, descriptor, buffer))]
 
 
 def write_directly(descriptor: int, content: bytes | memoryview) -> None:
     """Write `content` to an empty file. It is durable only after a sync."""
     buffer = memoryview(content)
     if _get_address(buffer) % ALIGNMENT_BYTES:
-        buffer = _allocate_buffer(len(buffer))
+        buffer = allocate_buffer(len(buffer))
         np.copyto(np.frombuffer(buffer, np.uint8), np.frombuffer(content, np.uint8))  # no GIL
     if (size := _transfer_buffer(os.writev, descriptor, buffer)) < len(buffer):
         raise OSError(errno.EIO, f"wrote {size} of {len(buffer)} bytes")
@@ -51,7 +54,7 @@ def _transfer_buffer(transfer: Transfer, descriptor: int, buffer: memoryview) ->
     return offset
 
 
-def _allocate_buffer(size: int) -> memoryview:
+def allocate_buffer(size: int) -> memoryview:
     buffer = np.empty(size + ALIGNMENT_BYTES, np.uint8).data
     return buffer[-_get_address(buffer) % ALIGNMENT_BYTES :][:size]
 

@@ -9,6 +9,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.server.cluster.backup_directory import VersionDirectory
+from blockfed.server.replica.packs import PackItem
 from blockfed.server.replica.record_store import UNKNOWN_DIGEST
 
 logger = logging.getLogger(__name__)
@@ -49,6 +50,10 @@ class RestoreSource:
     def read_chunk(self, digest: Digest) -> memoryview | None:
         payloads = (directory.chunks.read_chunk(digest) for directory in self._directories)
         return next((payload for payload in payloads if payload is not None), None)
+
+    def read_chunk_chain(self, digest: Digest) -> list[PackItem] | None:
+        chains = (directory.chunks.read_chain(digest) for directory in self._directories)
+        return next(filter(None, chains), None)
 
     def walk_chain(self, first_number: int = 0) -> Iterator[tuple[VersionId, VersionRecord | None]]:
         """Yield `latest` and its ancestors. Below a lost record, a file's name has the digest."""

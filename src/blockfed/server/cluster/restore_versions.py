@@ -10,6 +10,8 @@ from blockfed.model.record import Digest
 from blockfed.server.cluster.backup_directory import VersionDirectory
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.records import SECONDS_PER_DAY, ClusterState
+from blockfed.server.replica.chunk_writer import PACK_BYTES
+from blockfed.server.replica.packs import PackItem
 
 logger = logging.getLogger(__name__)
 
@@ -22,6 +24,8 @@ class VersionCopy:
         self._days: dict[int, int] = {}  # of those, by number
         self._summaries: dict[int, Summaries] = {}  # of those, and of the newest versions
         self._copied_digests: set[Digest] = set()
+        self._steps: list[PackItem] = []  # for the next pack
+        self._step_bytes = 0
 
     def copy_records(self, initial: VersionId, latest_summaries: dict[int, Summaries]) -> None:
         """Copy the verified chain. A lost record leaves a gap, which the replicas tolerate."""
@@ -72,6 +76,7 @@ class VersionCopy:
             for number in corrupt_numbers:
                 del self._complete_versions[number]
                 logger.warning("version %d is not restored: it has a corrupt chunk", number)
+        self._write_steps()
         self._target.chunks.sync_chunks()
         labels = {
             **{f"the name {name!r}": number for name, number in state.version_names.items()},
@@ -110,8 +115,28 @@ class VersionCopy:
         if version is None or (record := self._source.read_record(version)) is None:
             return False
         for digest in record.chunk_digests - self._copied_digests:
-            if (payload := self._source.read_chunk(digest)) is None:
+            if (items := self._source.read_chunk_chain(digest)) is None:
                 return False
-            self._target.chunks.write_chunk(digest, payload)
-            self._copied_digests.add(digest)
+            self._copy_chain(items)
         return True
+
+    def _copy_chain(self, items: list[PackItem]) -> None:
+        """Steps stay steps, so that the target needs no more space than the source."""
+        for item in reversed(items):
+            if (
+                digest := item.link.result_digest if item.link else item.digest
+            ) in self._copied_digests:
+                break
+            self._copied_digests.add(digest)
+            if item.link:
+                self._steps.append(item)
+                self._step_bytes += len(item.content)
+            else:
+                self._target.chunks.write_chunk(digest, item.content)
+        if self._step_bytes >= PACK_BYTES:
+            self._write_steps()
+
+    def _write_steps(self) -> None:
+        if self._steps:
+            self._target.chunks.write_pack(self._steps)
+        self._steps, self._step_bytes = [], 0

@@ -1,15 +1,32 @@
-"""Immutable chunks on disk, one file each, named by digest. Every method blocks."""
+"""Immutable chunks on disk, by digest: each in a file, in a pack, or as steps from another.
+
+Every method blocks, and several threads may call them. Writes are durable after `sync_chunks`.
+"""
 
 import contextlib
 import errno
 import logging
 import os
 import re
+import secrets
 import shutil
-from collections.abc import Container, Iterable, Mapping
+import threading
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
+from blockfed.codec.steps import rebuild_chunk
+from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
+from blockfed.model.codec import Payload
 from blockfed.model.record import Digest, compute_digest
+from blockfed.server.replica.pack_index import Chain, PackIndex
+from blockfed.server.replica.packs import (
+    PACK_SUFFIX,
+    Extent,
+    PackItem,
+    decode_index,
+    encode_pack,
+    read_index,
+)
 from blockfed.storage.direct_io import read_directly
 from blockfed.storage.files import (
     TEMPORARY_SUFFIX,
@@ -20,12 +37,20 @@ from blockfed.storage.files import (
     sync_directory,
 )
 
-FILE_NAME_PATTERN = re.compile("[0-9a-f]{64}")  # which excludes a mount point's lost+found
+CHUNK_NAME_PATTERN = re.compile("[0-9a-f]{64}")  # which excludes a mount point's lost+found
 # A replica leaves this to etcd and the records, so that a command can still lower the retention.
 RESERVED_DISK_FRACTION = 0.02
 MAX_RESERVED_BYTES = 256 << 20
+MIN_DIRECT_READ_BYTES = 64 << 10  # smaller extents share the kernel's read-ahead
 
 logger = logging.getLogger(__name__)
+
+
+class DiskCheck:
+    """Makes the reads that share it see the disk as of its creation or later, not a cache."""
+
+    def __init__(self) -> None:
+        self.checked_packs: set[str] = set()  # whose pages were dropped, and whose index is intact
 
 
 class ChunkStore:
@@ -36,67 +61,247 @@ class ChunkStore:
         self.corrupt_count = 0
         self._keeps_reserve = keeps_reserve
         self._is_read_only = is_read_only
+        self._lock = threading.Lock()  # of `_index` and `_unreadable`
+        self._index = PackIndex()
         # These count as missing. They are not deleted, because an I/O error may be temporary.
-        self._unreadable_digests: set[Digest] = set()
+        self._unreadable: set[Extent] = set()
+        self._unloaded_packs = self._list_names()[1]
         for path in () if is_read_only else directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
+        self._load_packs()
 
     def write_chunk(self, digest: Digest, payload: memoryview) -> None:
-        """Store a chunk. It is durable after the next `sync_chunks`."""
         self._check_reserve(payload.nbytes)
         replace_file(self._get_path(digest), payload, keep_cached=False)
-        self._unreadable_digests.discard(digest)
+        self._mark_readable([Extent(digest, digest)])
 
     def write_small_chunks(self, payloads: Mapping[Digest, memoryview]) -> None:
         """Like `write_chunk` for each of `payloads`."""
         self._check_reserve(sum(payload.nbytes for payload in payloads.values()))
         replace_small_files({self._get_path(d): payload for d, payload in payloads.items()})
-        self._unreadable_digests.difference_update(payloads)
+        self._mark_readable(Extent(digest, digest) for digest in payloads)
+
+    def write_pack(self, items: Sequence[PackItem]) -> None:
+        file_name = secrets.token_hex(16) + PACK_SUFFIX
+        content, extents = encode_pack(file_name, items)
+        self._check_reserve(len(content))
+        replace_file(self._get_path(file_name), content, keep_cached=False)
+        with self._lock:
+            self._index.add_pack(file_name, extents)
 
     def sync_chunks(self) -> None:
         sync_directory(self.directory)
 
-    def read_chunk(self, digest: Digest, *, bypass_cache: bool = False) -> memoryview | None:
-        """Return the chunk if it is intact. A corrupt one is deleted, so that it gets repaired."""
-        path = self._get_path(digest)
-        try:
-            with open(path, "rb") as file:
-                payload = _read_uncached(file.fileno()) if bypass_cache else memoryview(file.read())
-        except FileNotFoundError:
+    def read_chunk(self, digest: Digest, check: DiskCheck | None = None) -> memoryview | None:
+        """Return the chunk or step if it is intact. What is corrupt is removed, to be repaired."""
+        return self.rebuild_chunk(digest, (), digest, check)
+
+    def rebuild_chunk(
+        self, base_digest: Digest, steps: Sequence[Payload], digest: Digest, check: DiskCheck | None
+    ) -> memoryview | None:
+        """Return the chunk `digest` if it is the stored chunk `base_digest` plus `steps`."""
+        failed: set[Extent] = set()
+        while True:
+            with self._lock:
+                chain = self._index.find_chain(base_digest, self._has_file, failed)
+            if not chain:
+                return None
+            if (content := self._apply_chain(chain, steps, digest, check)) is not None:
+                self._mark_readable(chain)
+                return content
+            # The result's digest covers every part, so they are hashed only to locate a fault.
+            if damaged := [e for e in chain if self._read_verified(e, check) is None]:
+                failed.update(damaged)
+            elif steps:
+                return None
+            else:
+                self._mark_unreadable(chain[-1], f"its chain did not rebuild chunk {digest}")
+                failed.add(chain[-1])
+
+    def read_chain(self, digest: Digest) -> list[PackItem] | None:
+        """Return the snapshot and the steps that rebuild `digest`, if they are intact."""
+        if (content := self.read_chunk(digest)) is None:
             return None
-        except OSError as error:
-            logger.error("cannot read chunk %s: %s", path, error)
-            self._unreadable_digests.add(digest)
-            self.corrupt_count += 1
+        chain = self.find_chain(digest)
+        items = self._read_items(chain) if len(chain) > 1 else []
+        return items if items and len(items) == len(chain) else [PackItem(digest, content)]
+
+    def find_chain(self, digest: Digest) -> Chain:
+        """Return the extents that `digest` is read from, or none if it counts as missing."""
+        with self._lock:
+            return self._index.find_chain(digest, self._has_file, self._unreadable)
+
+    def list_file_names(self) -> list[str]:
+        return sorted(set[str]().union(*self._list_names()))
+
+    def verify_file(self, file_name: str) -> int:
+        """Read a file's live payloads from the disk, like `read_chunk`. Returns their size."""
+        extents, check = [Extent(file_name, file_name)], DiskCheck()
+        if file_name.endswith(PACK_SUFFIX):
+            extents = self._list_extents(file_name)
+        return sum(len(self._read_verified(extent, check) or b"") for extent in extents)
+
+    def list_digests(self) -> set[Digest]:
+        """Return the chunks and steps that this store has, including the unreadable ones."""
+        file_digests = self._scan_directory()
+        with self._lock:
+            return self._index.list_reachable(file_digests, set())
+
+    def list_missing_digests(self, digests: Iterable[Digest]) -> list[Digest]:
+        file_digests = self._scan_directory()
+        with self._lock:
+            return sorted(set(digests) - self._index.list_reachable(file_digests, self._unreadable))
+
+    def remove_except(self, kept_digests: Iterable[Digest]) -> None:
+        """Remove what no chain to `kept_digests` needs. A pack goes with its last live extent."""
+        self._load_packs()
+        file_digests = self._scan_directory()
+        with self._lock:
+            kept_digests = set(kept_digests)
+            if self._unloaded_packs and not kept_digests.issubset(
+                self._index.list_reachable(file_digests, self._unreadable)
+            ):
+                return  # an unreadable pack may have the steps from any chunk to a missing one
+            payloads = self._index.list_payloads(file_digests, self._unreadable)
+            names = sorted(file_digests - self._index.retain_chains(kept_digests, payloads))
+            names += [name for name, pack in self._index.packs.items() if not pack.extents]
+        if names:
+            self.sync_chunks()  # a snapshot must be durable before the chain that it replaces goes
+        for name in names:
+            self._remove_file(name)
+
+    def compact_packs(self, new_version_count: int) -> None:
+        """Rewrite the packs that are damaged, or mostly dead and no longer shrinking.
+
+        The steps of one version die over as many versions as a chain has steps, so copying them
+        sooner would be wasted. `new_version_count` counts from the previous call.
+        """
+        names = []
+        with self._lock:
+            for name, pack in self._index.packs.items():
+                pack.idle_count += new_version_count
+                is_sparse = 2 * pack.live_bytes < pack.total_bytes
+                if pack.is_damaged or (is_sparse and pack.idle_count > MAX_STEPS_PER_CHUNK):
+                    names.append(name)
+        for name in names:
+            items = self._read_items(self._list_extents(name))
+            if len(items) == len(self._list_extents(name)):  # so none is merely unreadable
+                if items:
+                    self.write_pack(items)
+                self.sync_chunks()
+                self._remove_file(name)
+
+    def _apply_chain(
+        self, chain: Chain, steps: Sequence[Payload], digest: Digest, check: DiskCheck | None
+    ) -> memoryview | None:
+        if (base := self._read_extent(chain[0], check)) is None:
             return None
-        self._unreadable_digests.discard(digest)
-        if compute_digest(payload) == digest:
-            return payload
-        logger.error("chunk %s is corrupt", path)
-        if not self._is_read_only:
-            self._remove_chunk(digest)
+        payloads = []
+        for extent in chain[1:]:
+            if extent.link is None or (content := self._read_extent(extent, check)) is None:
+                return None
+            payloads.append(Payload(extent.link.encoding, len(base) // 4, content))
+        if payloads or steps:
+            return rebuild_chunk(base, [*payloads, *steps], digest)
+        return base if compute_digest(base) == digest else None
+
+    def _read_items(self, extents: Iterable[Extent]) -> list[PackItem]:
+        """Return those of `extents` that are intact."""
+        contents = ((extent, self._read_verified(extent, None)) for extent in extents)
+        return [
+            PackItem(e.digest, content, e.link) for e, content in contents if content is not None
+        ]
+
+    def _read_verified(self, extent: Extent, check: DiskCheck | None) -> memoryview | None:
+        if (content := self._read_extent(extent, check)) is None:
+            return None
+        if compute_digest(content) == extent.digest:
+            self._mark_readable([extent])
+            return content
+        if extent.size is None:
+            self._remove_corrupt_file(extent.file_name)
+            return None
+        logger.error("%s in %s is corrupt", extent.digest, self._get_path(extent.file_name))
+        with self._lock:
+            self._index.remove_extent(extent, is_corrupt=True)
         self.corrupt_count += 1
         return None
 
-    def read_base(self, digest: Digest) -> memoryview | None:
-        """Return a writable copy. The digest of the rebuilt chunk verifies it."""
-        with contextlib.suppress(OSError), open(self._get_path(digest), "rb", 0) as file:
-            return _read_uncached(file.fileno())
+    def _read_extent(self, extent: Extent, check: DiskCheck | None) -> memoryview | None:
+        """Return the bytes of `extent`, unverified."""
+        _, file_name, offset, size, _ = extent
+        try:
+            descriptor = os.open(self._get_path(file_name), os.O_RDONLY)
+            try:
+                if check and file_name not in check.checked_packs:
+                    drop_cached_pages(descriptor)
+                    if size is not None:
+                        if read_index(descriptor) is None:  # a restart would lose every extent
+                            self._remove_corrupt_file(file_name)
+                            return None
+                        check.checked_packs.add(file_name)
+                size = os.fstat(descriptor).st_size if size is None else size
+                if check and size >= MIN_DIRECT_READ_BYTES:
+                    return read_directly(descriptor, offset, size)
+                return memoryview(os.pread(descriptor, size, offset))
+            finally:
+                os.close(descriptor)
+        except FileNotFoundError:
+            with self._lock:
+                self._index.remove_pack(file_name)
+        except OSError as error:
+            self._mark_unreadable(extent, str(error))
         return None
 
-    def list_digests(self) -> list[Digest]:
-        return list(filter(FILE_NAME_PATTERN.fullmatch, os.listdir(self.directory)))
+    def _load_packs(self) -> None:
+        for name in sorted(self._unloaded_packs):
+            try:
+                with open(self._get_path(name), "rb", 0) as file:
+                    index = read_index(file.fileno())
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                logger.error("cannot read %s: %s", self._get_path(name), error)
+                continue
+            else:
+                if index is None:
+                    self._remove_corrupt_file(name)
+                else:
+                    with self._lock:
+                        self._index.add_pack(name, decode_index(name, index))
+            self._unloaded_packs.remove(name)
 
-    def list_readable_digests(self) -> set[Digest]:
-        return set(self.list_digests()) - self._unreadable_digests
+    def _scan_directory(self) -> set[Digest]:
+        """Forget the packs that have disappeared, and return the digests that have a file."""
+        with self._lock:
+            known_names = set(self._index.packs)
+        file_digests, pack_names = self._list_names()
+        with self._lock:
+            for name in known_names - pack_names:
+                self._index.remove_pack(name)
+        return file_digests
 
-    def list_missing_digests(self, digests: Iterable[Digest]) -> list[Digest]:
-        return sorted(set(digests) - self.list_readable_digests())
+    def _list_names(self) -> tuple[set[Digest], set[str]]:
+        """Return the names of the chunks' files and of the packs."""
+        names = set(os.listdir(self.directory))
+        digests = set(filter(CHUNK_NAME_PATTERN.fullmatch, names))
+        return digests, {name for name in names - digests if name.endswith(PACK_SUFFIX)}
 
-    def remove_except(self, kept_digests: Container[Digest]) -> None:
-        for digest in self.list_digests():
-            if digest not in kept_digests:
-                self._remove_chunk(digest)
+    def _list_extents(self, file_name: str) -> list[Extent]:
+        with self._lock:
+            return list(pack.extents) if (pack := self._index.packs.get(file_name)) else []
+
+    def _mark_readable(self, extents: Iterable[Extent]) -> None:
+        if self._unreadable:
+            with self._lock:
+                self._unreadable.difference_update(extents)
+
+    def _mark_unreadable(self, extent: Extent, reason: str) -> None:
+        with self._lock:
+            if extent not in self._unreadable:
+                logger.error("cannot read %s: %s", self._get_path(extent.file_name), reason)
+                self._unreadable.add(extent)
+                self.corrupt_count += 1
 
     def _check_reserve(self, size: int) -> None:
         if self._keeps_reserve:
@@ -106,19 +311,22 @@ class ChunkStore:
                     errno.ENOSPC, f"{os.strerror(errno.ENOSPC)}, apart from etcd's reserve"
                 )
 
-    def _remove_chunk(self, digest: Digest) -> None:
-        self._unreadable_digests.discard(digest)
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(self._get_path(digest))
+    def _remove_corrupt_file(self, file_name: str) -> None:
+        logger.error("%s is corrupt", self._get_path(file_name))
+        self._remove_file(file_name)
+        self.corrupt_count += 1
 
-    def _get_path(self, digest: Digest) -> str:
+    def _remove_file(self, file_name: str) -> None:
+        with self._lock:
+            self._index.remove_pack(file_name)
+            self._unreadable -= {e for e in self._unreadable if e.file_name == file_name}
+        if not self._is_read_only:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(self._get_path(file_name))
+
+    def _has_file(self, digest: Digest) -> bool:
+        return os.access(self._get_path(digest), os.F_OK)
+
+    def _get_path(self, file_name: str) -> str:
         """Not a `Path`, which interns its parts. Python 3.12 never frees an interned string."""
-        return os.path.join(self.directory, digest)
-
-
-def _read_uncached(descriptor: int) -> memoryview:
-    drop_cached_pages(descriptor)
-    content = read_directly(descriptor)
-    # The next read reuses any pages. In a virtual machine, new ones cost up to 4 s per GB.
-    drop_cached_pages(descriptor)
-    return content
+        return f"{self.directory}/{file_name}"

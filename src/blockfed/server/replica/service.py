@@ -1,10 +1,11 @@
 """One replica: it votes, follows the committed state, repairs its disk, and may lead."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import shutil
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NoReturn
@@ -33,7 +34,7 @@ from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.server.replica.charges import ChargesCopy
-from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
 from blockfed.server.replica.extension_api import add_extension_routes
 from blockfed.server.replica.history import History
 from blockfed.server.replica.maintenance_api import add_maintenance_routes
@@ -172,6 +173,7 @@ class Replica:
                     self._request_maintenance()
                 self.state, self._is_registered = state, True
                 self._version_before_read = known_version
+                self._version_store.feature_level = state.feature_level if state else 0
                 if state and state.lost_versions:
                     self._witnesses.disk_evidence.record_accepted_loss(state.lost_versions[-1][1])
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -189,14 +191,25 @@ class Replica:
         while True:
             self._is_maintenance_due = False
             try:
-                await self._synchronize_disk(self.state)
+                await self._synchronize_disk(state := self.state)
             except (RequestError, OSError) as error:
                 self._raise_alert("synchronize", f"cannot catch up: {error}")
                 self._changed.notify()
+            else:
+                await self._compact_disk(state)
             await self._changed.wait_until(
                 lambda: self._is_maintenance_due,
                 REPAIR_INTERVAL_SECONDS if self._is_caught_up else POLL_INTERVAL_SECONDS,
             )
+
+    async def _compact_disk(self, state: ClusterState | None) -> None:
+        try:
+            if state:
+                await self._version_store.compact_versions(state.latest.number)
+        except (RequestError, OSError) as error:
+            self._raise_alert("snapshots", f"cannot write snapshots or compact packs: {error}")
+        else:
+            self._alerts.pop("snapshots", None)
 
     async def _copy_old_records(self) -> NoReturn:
         """No vote waits for this, but the replica is not reported as caught up before it ends."""
@@ -261,8 +274,9 @@ class Replica:
         """Reread every file at a limited rate. `_maintain_disk` repairs what is corrupt."""
         while True:
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
-            for digest in await asyncio.to_thread(self._chunks.list_digests):
-                size = len(await self._verify_chunk(digest) or b"")
+            for file_name in await asyncio.to_thread(self._chunks.list_file_names):
+                with self._repair_corruption():
+                    size = await asyncio.to_thread(self._chunks.verify_file, file_name)
                 await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
             for number in range(self.history.highest_number + 1):
                 if self.history.get_digest(number) and await self.history.verify_record(number):
@@ -349,16 +363,19 @@ class Replica:
         return await asyncio.to_thread(recompute_step, step, base, result)
 
     async def _verify_chunk(self, digest: str) -> memoryview | None:
-        return await self._read_chunk(digest, bypass_cache=True)
+        return await self._read_chunk(digest, DiskCheck())
 
-    async def _read_chunk(self, digest: str, *, bypass_cache: bool = False) -> memoryview | None:
+    async def _read_chunk(self, digest: str, check: DiskCheck | None = None) -> memoryview | None:
+        with self._repair_corruption():
+            return await asyncio.to_thread(self._chunks.read_chunk, digest, check)
+
+    @contextlib.contextmanager
+    def _repair_corruption(self) -> Iterator[None]:
+        """Request a repair if the block's reads find a fault."""
         corrupt_count = self._chunks.corrupt_count
-        payload = await asyncio.to_thread(
-            self._chunks.read_chunk, digest, bypass_cache=bypass_cache
-        )
+        yield
         if self._chunks.corrupt_count > corrupt_count:
             self._request_maintenance()
-        return payload
 
     async def _get_status(self, _peer: Peer, _request: Empty) -> ReplicaStatus:
         return self.get_status()

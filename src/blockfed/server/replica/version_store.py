@@ -1,36 +1,40 @@
 """Keeps the chunks of the retained and the candidate versions on this replica's disk.
 
-Steps only save bytes, so no vote and no repair depends on one. A lossy step is stored. An exact one
-is not, because it follows from the two revisions that it connects.
+The chunk store keeps the steps that rebuild those chunks. Other steps only save bytes in downloads:
+a recent lossy one is stored, and an exact one is recomputed from the revisions that it connects.
 """
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Collection, Mapping
-from dataclasses import dataclass
+from collections.abc import Collection, Container, Iterator, Mapping
+from functools import partial
 
-from blockfed.concurrency import get_monotonic_time, run_all
-from blockfed.model.layout import Chunk, Layout
+from blockfed.concurrency import get_monotonic_time
+from blockfed.model.layout import Layout
 from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Routing
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.history import MissingRecordError
-from blockfed.server.coordinator.state.records import ClusterState
-from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
+from blockfed.server.replica.chunk_writer import open_chunk_writer
 from blockfed.server.replica.history import History
+from blockfed.server.replica.packs import PackItem
 from blockfed.server.replica.record_store import RecordStore
-from blockfed.transport.download import ChunkDownloader, Revision, StoreChunk
+from blockfed.server.replica.version_copy import (
+    ChunkRevision,
+    VersionCopy,
+    download_payloads,
+    list_revisions,
+)
+from blockfed.transport.download import ChunkDownloader
 
-MAX_PARALLEL_WRITES = 16  # concurrent syncs share one journal commit
-MAX_PARALLEL_READS = 4
-# Below this size, a switch of threads and a sync cost more than the chunk's bytes.
-SMALL_CHUNK_BYTES = 64 << 10
-SMALL_CHUNKS_PER_WRITE = 128
-MAX_PARALLEL_SMALL_WRITES = 3  # more threads only contend for the GIL
+PACK_FEATURE_LEVEL = 4  # below it, a replica may return to a release that cannot read packs
+MAX_PARALLEL_SNAPSHOTS = 4  # which leaves threads for a vote
 RESERVATION_SECONDS = 6 * 3600  # for an operator to upload new blocks and commit them
 
 logger = logging.getLogger(__name__)
@@ -54,18 +58,6 @@ class _VersionContent:
                 result_digest = step.base_digest
 
 
-@dataclass(frozen=True)
-class _StoredBases:
-    chunks: ChunkStore
-    digests: set[Digest]  # listed in advance, because `has_base` runs on the event loop
-
-    def has_base(self, chunk: Chunk, digest: Digest) -> bool:
-        return digest in self.digests
-
-    def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
-        return self.chunks.read_base(digest)
-
-
 class VersionStore:
     def __init__(
         self,
@@ -76,6 +68,7 @@ class VersionStore:
         downloader: ChunkDownloader,
     ) -> None:
         self.stored_version: int | None = None  # the latest whose chunks are all on this disk
+        self.feature_level = 0  # of the cluster, once it is known
         self._stored_numbers: set[int] = set()  # the retained and voted versions that are whole
         self._layout = layout
         self._chunks = chunks
@@ -87,7 +80,17 @@ class VersionStore:
         self._reservations: dict[Digest, float] = {}  # when each expires
         # By the number of a retained version without a readable record: a superset of its chunks.
         self._protected_digests: dict[int, set[Digest]] = {}
+        self._pinned_bases: dict[int, set[Digest]] = {}  # by the ID of a running copy
         self._collection_lock = asyncio.Lock()
+        self._archived_numbers: set[int] = set()  # retained for long, and no longer recent
+        self._recent_lossy_steps: set[Digest] = set()  # of the other retained versions
+        # Each version whose due snapshots are written, and whether it was archived by then.
+        self._snapshotted_versions: set[tuple[int, bool]] = set()
+        self._compacted_number: int | None = None  # the latest version at the last compaction
+
+    @property
+    def _uses_packs(self) -> bool:
+        return self.feature_level >= PACK_FEATURE_LEVEL
 
     async def reserve_chunks(self, digests: Collection[Digest]) -> None:
         """Keep `digests` for a limited time, although no version has them yet."""
@@ -101,21 +104,9 @@ class VersionStore:
         content = _VersionContent(self._layout, record)
         async with self._collection_lock:
             self._candidates[record.manifest.number] = content
-        digests = record.chunk_digests
-        missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, digests)
-        # The chunks of held blocks are already here, and are read back while the others arrive.
-        _, damaged_digests = await run_all(
-            [
-                self._copy_chunks(record, content, missing_digests, routing),
-                self._find_damaged_chunks(() if is_early else digests.difference(missing_digests)),
-            ]
-        )
-        if damaged_digests:
-            await self._copy_chunks(record, content, damaged_digests, routing)
+        await self._copy_chunks(record, record.chunk_digests, routing, is_final_vote=not is_early)
         if routing:  # no other replica may have the new steps that rebuilt no chunk here
-            new_steps = set(content.lossy_steps).difference(
-                *(retained.lossy_steps for retained in self._retained.values())
-            )
+            new_steps = content.lossy_steps.keys() - self._recent_lossy_steps
             await self._copy_steps(
                 {digest: routing.get_address(content.lossy_steps[digest]) for digest in new_steps}
             )
@@ -131,7 +122,7 @@ class VersionStore:
     async def synchronize_versions(
         self, state: ClusterState, skipped_number: int | None
     ) -> tuple[list[int], list[int]]:
-        """Delete what `state` does not retain and copy what it does, newest first.
+        """Delete what `state` does not retain and copy what it does.
 
         Returns the versions that are still incomplete, and those whose record no answering replica
         has. A vote is copying `skipped_number`.
@@ -146,6 +137,10 @@ class VersionStore:
             except MissingRecordError:
                 unreadable_numbers.add(number)
         self._retained = retained
+        self._archived_numbers = state.archived_versions - state.recent_versions
+        self._recent_lossy_steps = set[Digest]().union(
+            *(retained[number].lossy_steps for number in retained.keys() - self._archived_numbers)
+        )
         await self._protect_unknown_chunks(unreadable_numbers)
         await self._collect_garbage(state.latest.number)
         missing_numbers = await self._history.save_records(state.retained_versions)
@@ -153,30 +148,46 @@ class VersionStore:
             self._records.remove_candidates, state.latest.number, missing_numbers
         )
 
-        all_digests = set[Digest]().union(*(c.chunk_digests for c in self._retained.values()))
+        lossy_steps = self._recent_lossy_steps
+        all_digests = lossy_steps.union(*(c.chunk_digests for c in self._retained.values()))
         missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, all_digests)
         self._stored_numbers = {
             n for n in self._stored_numbers if n in retained or n > state.latest.number
         }
         incomplete_numbers = []
-        for number, content in sorted(self._retained.items(), reverse=True):
+        # The latest version is the most valuable. The others ascend, so that steps find their base.
+        for number in sorted(retained, key=lambda n: (n != state.latest.number, n)):
             if number == skipped_number:
                 continue
             try:
-                if digests := content.chunk_digests.intersection(missing_digests):
+                if digests := retained[number].chunk_digests.intersection(missing_digests):
                     self._stored_numbers.discard(number)
                     record = await self._history.read_version(number)
-                    await self._copy_chunks(record, content, digests, None)
+                    await self._copy_chunks(record, digests, None)
                 self._stored_numbers.add(number)
                 self.stored_version = max(number, self.stored_version or 0)
             except RequestError as error:
                 logger.warning("cannot copy version %d: %s", number, error)
                 incomplete_numbers.append(number)
         if skipped_number is None:
-            await self._copy_steps(
-                {d: None for c in self._retained.values() for d in c.lossy_steps}
-            )
-        return incomplete_numbers, sorted({*unreadable_numbers, *missing_numbers})
+            await self._copy_steps(dict.fromkeys(lossy_steps.intersection(missing_digests)))
+        return sorted(incomplete_numbers)[::-1], sorted({*unreadable_numbers, *missing_numbers})
+
+    async def compact_versions(self, latest_number: int) -> None:
+        """Write the snapshots that votes have deferred, and reclaim the space that they free.
+
+        An archived version is stored whole, which takes less space than its chains.
+        This must not run at the same time as `synchronize_versions`.
+        """
+        versions = {(latest_number, False), *((n, True) for n in self._archived_numbers)}
+        self._snapshotted_versions &= versions
+        for number, is_archived in sorted(versions - self._snapshotted_versions, reverse=True):
+            if number in self._stored_numbers and number in self._retained:
+                if await self._write_snapshots(number, is_archived):
+                    await self._collect_garbage(latest_number)
+                self._snapshotted_versions.add((number, is_archived))
+        is_new, self._compacted_number = latest_number != self._compacted_number, latest_number
+        await asyncio.to_thread(self._chunks.compact_packs, int(is_new))
 
     def find_exact_step(self, digest: Digest) -> tuple[StoredStep, Digest] | None:
         """Return the step `digest` and the digest of its result, if a stored version lists it."""
@@ -184,6 +195,30 @@ class VersionStore:
             if entry := content.exact_steps.get(digest):
                 return entry
         return None
+
+    async def _write_snapshots(self, number: int, is_archived: bool) -> bool:
+        """Return whether any snapshot of version `number` was due."""
+        manifest, check = (await self._history.read_version(number)).manifest, DiskCheck()
+
+        def is_due(revision: ChunkRevision) -> bool:
+            step_count = len(self._chunks.find_chain(revision.digest)) - 1
+            return step_count > 0 and (is_archived or revision.is_snapshot_due(step_count))
+
+        def list_due_sizes() -> dict[Digest, int]:
+            revisions = filter(is_due, list_revisions(self._layout, manifest))
+            return {revision.digest: revision.chunk.size for revision in revisions}
+
+        def read_snapshot(digest: Digest) -> Iterator[PackItem]:
+            if (content := self._chunks.read_chunk(digest, check)) is not None:
+                yield PackItem(digest, content)
+
+        if sizes := await asyncio.to_thread(list_due_sizes):
+            async with open_chunk_writer(
+                self._chunks, self._uses_packs, MAX_PARALLEL_SNAPSHOTS
+            ) as writer:
+                for digest, size in sizes.items():
+                    await writer.start_job(partial(read_snapshot, digest), size)
+        return bool(sizes)
 
     async def _protect_unknown_chunks(self, unreadable_numbers: set[int]) -> None:
         """Keep every chunk that was on this disk when each of these records was first unreadable.
@@ -202,112 +237,46 @@ class VersionStore:
             self._candidates = {n: c for n, c in self._candidates.items() if n > latest_number}
             now = get_monotonic_time()
             self._reservations = {d: end for d, end in self._reservations.items() if end > now}
-            kept_digests = set(self._reservations).union(*self._protected_digests.values())
-            for content in (*self._retained.values(), *self._candidates.values()):
+            kept_digests = self._recent_lossy_steps.union(
+                self._reservations,
+                *self._protected_digests.values(),
+                *self._pinned_bases.values(),
+                *(content.chunk_digests for content in self._retained.values()),
+            )
+            for content in self._candidates.values():
                 kept_digests.update(content.chunk_digests, content.lossy_steps)
             await asyncio.to_thread(self._chunks.remove_except, kept_digests)
-
-    async def _find_damaged_chunks(self, digests: Collection[Digest]) -> list[Digest]:
-        """Read `digests`, and return those that the chunk store now counts as missing."""
-        unread_digests, damaged_digests = sorted(digests), []
-
-        async def read_chunks() -> None:
-            while unread_digests:
-                digest = unread_digests.pop()
-                read = asyncio.to_thread(self._chunks.read_chunk, digest, bypass_cache=True)
-                if await read is None:
-                    damaged_digests.append(digest)
-
-        await run_all(read_chunks() for _ in range(MAX_PARALLEL_READS))
-        return damaged_digests
 
     async def _copy_chunks(
         self,
         record: VersionRecord,
-        content: _VersionContent,
-        digests: Collection[Digest],
+        digests: Container[Digest],
         routing: Routing | None,
+        *,
+        is_final_vote: bool = False,
     ) -> None:
         """Make the chunks `digests` of `record` durable. Without `routing`, a peer sends them."""
-        bases = _StoredBases(
-            self._chunks, await asyncio.to_thread(self._chunks.list_readable_digests)
+        all_revisions = list_revisions(self._layout, record.manifest)
+        revisions = {r.digest: r for r in all_revisions if r.digest in digests}.values()
+        copy = VersionCopy(
+            self._chunks, self._downloader, revisions, routing, self._uses_packs, is_final_vote
         )
-        missing_digests = set(digests) - bases.digests
-        revisions, has_many_chunks = [], len(missing_digests) > SMALL_CHUNKS_PER_WRITE
-        layout = self._layout.select_extensions(record.manifest.extensions)
-        for index, stored in record.manifest.index_chunks(layout).items():
-            chunk = layout.chunks[index]
-            source, steps = (
-                routing.get_address(index) if routing else None,
-                stored.list_steps(chunk),
-            )
-            # A peer would read two chunks to recompute a step. Small bases take long to read.
-            prefers_whole = source is None or (has_many_chunks and chunk.size < SMALL_CHUNK_BYTES)
-            if prefers_whole and any(step.encoding.is_exact for step in steps):
-                steps = ()
-            revisions.append(Revision(stored.digest, source, chunk, steps))
-            revisions += (Revision(digest, source) for digest in stored.optimizer_digests)
-        async with self._write_chunks() as store_chunk:
-            await self._downloader.download_revisions(
-                (revision for revision in revisions if revision.digest in missing_digests),
-                bases,
-                store_chunk,
-                kept_steps=content.lossy_steps,
-                use_threads=True,
-            )
+        async with self._collection_lock:
+            self._pinned_bases[id(copy)] = {s.base_digest for r in revisions for s in r.steps}
+        try:
+            await copy.store_revisions()
+        finally:
+            del self._pinned_bases[id(copy)]
 
     async def _copy_steps(self, sources: Mapping[Digest, Address | None]) -> None:
         """Store the missing steps of `sources` that are available. None stands for the peers."""
-        if not sources:
-            return
-        if digests := await asyncio.to_thread(self._chunks.list_missing_digests, sources):
-            async with self._write_chunks() as store_chunk:
+
+        def select_missing() -> dict[Digest, Address | None]:
+            return {d: sources[d] for d in sorted(sources) if not self._chunks.find_chain(d)}
+
+        if sources and (missing := await asyncio.to_thread(select_missing)):
+            async with open_chunk_writer(self._chunks, self._uses_packs) as writer:
                 with contextlib.suppress(RequestError):
-                    await self._downloader.download_chunks(
-                        {digest: sources[digest] for digest in digests},
-                        store_chunk,
-                        use_replicas=None in sources.values(),
+                    await download_payloads(
+                        self._downloader, writer, missing, use_replicas=None in missing.values()
                     )
-
-    @contextlib.asynccontextmanager
-    async def _write_chunks(self) -> AsyncIterator[StoreChunk]:
-        """Yield a function that starts a write. The chunks are durable once the block has ended."""
-        writes: set[asyncio.Task[None]] = set()
-        small_payloads: dict[Digest, memoryview] = {}
-        turn_lock, small_write_slots = asyncio.Lock(), asyncio.Semaphore(MAX_PARALLEL_SMALL_WRITES)
-
-        async def write_small_chunks(payloads: Mapping[Digest, memoryview]) -> None:
-            async with small_write_slots:
-                await asyncio.to_thread(self._chunks.write_small_chunks, payloads)
-
-        def flush_small_chunks() -> None:
-            if small_payloads:
-                writes.add(asyncio.create_task(write_small_chunks(small_payloads.copy())))
-                small_payloads.clear()
-
-        async def store_chunk(digest: Digest, payload: memoryview) -> None:
-            is_small = len(payload) < SMALL_CHUNK_BYTES
-            if is_small:
-                small_payloads[digest] = payload
-                if len(small_payloads) < SMALL_CHUNKS_PER_WRITE:
-                    return
-            # A loop iteration admits only a few sites' calls, so it must not serve every stream.
-            async with turn_lock:
-                await asyncio.sleep(0)
-            while len(writes) >= MAX_PARALLEL_WRITES:
-                finished, _ = await asyncio.wait(writes, return_when=asyncio.FIRST_COMPLETED)
-                writes.difference_update(finished)
-                await asyncio.gather(*finished)
-            if is_small:
-                flush_small_chunks()
-            else:
-                write = asyncio.to_thread(self._chunks.write_chunk, digest, payload)
-                writes.add(asyncio.create_task(write))
-
-        try:
-            yield store_chunk
-        finally:
-            flush_small_chunks()
-            await asyncio.gather(*writes, return_exceptions=True)  # must not mask a cancellation
-        await asyncio.gather(*writes)
-        await asyncio.to_thread(self._chunks.sync_chunks)

@@ -6,19 +6,13 @@ from pathlib import Path
 
 from blockfed.model.manifest import Manifest
 from blockfed.model.record import compute_digest
+from blockfed.testing.faults.chunk_files import list_intact_digests
 from blockfed.testing.history.probe import PRIVATE_MARKER, SLOT_SIZE
 
 # A slot of float32 +1 and -1. No version has one, because its values are means of several sites.
 PLAINTEXT_SLOT_PATTERN = re.compile(
     rb"\x80[\x3f\xbf](?:\x00\x00\x80[\x3f\xbf]){%d}" % (SLOT_SIZE - 1)
 )
-
-
-def is_chunk_intact(path: Path) -> bool:
-    try:
-        return compute_digest(path.read_bytes()) == path.name
-    except FileNotFoundError:
-        return False
 
 
 def list_stored_digests(data_directory: Path, number: int) -> set[str]:
@@ -28,10 +22,11 @@ def list_stored_digests(data_directory: Path, number: int) -> set[str]:
         for path in (data_directory / name).glob(f"{number:08d}-*.jsonl"):
             with contextlib.suppress(FileNotFoundError, ValueError):
                 content = path.read_bytes().partition(b"\n")[0]
-                if all(
-                    is_chunk_intact(data_directory / "chunks" / chunk.digest)
+                if list_intact_digests(data_directory).issuperset(
+                    digest
                     for entry in Manifest.decode(content).blocks.values()
                     for chunk in entry.chunks
+                    for digest in chunk.state_digests
                 ):
                     digests.add(compute_digest(content))
     return digests

@@ -1,0 +1,210 @@
+"""Brings the chunks of one version onto this replica's disk, as steps or whole.
+
+A revision that is stored whole is a snapshot. See journal/packs.md for the choices.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import NamedTuple
+
+from blockfed.codec.steps import select_chain
+from blockfed.concurrency import run_all
+from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
+from blockfed.model.codec import Payload
+from blockfed.model.layout import Chunk, Layout
+from blockfed.model.manifest import Manifest, StoredStep
+from blockfed.model.record import Digest
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import Routing
+from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
+from blockfed.server.replica.chunk_writer import (
+    SMALL_CHUNKS_PER_BATCH,
+    ChunkWriter,
+    is_small_chunk,
+    open_chunk_writer,
+)
+from blockfed.server.replica.packs import PackItem, StepLink
+from blockfed.transport.download import ChunkDownloader
+
+
+class ChunkRevision(NamedTuple):
+    """A chunk's values or one of its optimizer states, in one version."""
+
+    digest: Digest
+    chunk: Chunk
+    steps: Sequence[StoredStep] = ()
+    block_revision: int = 0
+
+    @property
+    def snapshot_period(self) -> int:
+        """The most steps like the last one that together have no more bytes than the chunk.
+
+        An exact step is rarely small, and can be deleted once its result has a snapshot.
+        """
+        if not self.steps or self.steps[-1].encoding.is_exact:
+            return 1
+        return max(1, min(self.chunk.size // self.steps[-1].size, MAX_STEPS_PER_CHUNK))
+
+    def is_snapshot_due(self, step_count: int) -> bool:
+        """Chunks take turns, so that every version writes and every vote reads equally much."""
+        period = self.snapshot_period
+        return step_count >= period or (self.block_revision + self.chunk.index) % period == 0
+
+
+def list_revisions(layout: Layout, manifest: Manifest) -> Iterator[ChunkRevision]:
+    layout = layout.select_extensions(manifest.extensions)
+    for index, stored in manifest.index_chunks(layout).items():
+        chunk = layout.chunks[index]
+        yield from (ChunkRevision(digest, chunk) for digest in stored.optimizer_digests)
+        revision = manifest.blocks[chunk.block].revision
+        yield ChunkRevision(stored.digest, chunk, stored.list_steps(chunk), revision)
+
+
+async def download_payloads(
+    downloader: ChunkDownloader,
+    writer: ChunkWriter,
+    sources: Mapping[Digest, Address | None],
+    *,
+    use_replicas: bool = True,
+) -> None:
+    """Store each of `sources` as it arrives. None stands for the peers."""
+
+    async def store_payload(digest: Digest, content: memoryview) -> None:
+        await writer.start_job(lambda: [PackItem(digest, content)], len(content))
+
+    if sources:
+        await downloader.download_chunks(sources, store_payload, use_replicas=use_replicas)
+
+
+@dataclass
+class _Rebuild:
+    """A missing revision, and the steps that lead to it from a stored one."""
+
+    revision: ChunkRevision
+    steps: Sequence[StoredStep]
+    writes_snapshot: bool
+    contents: dict[Digest, memoryview] = field(default_factory=dict)  # of the received steps
+
+
+@dataclass
+class VersionCopy:
+    """One attempt. No garbage collection may remove a base of `revisions` while it runs."""
+
+    chunks: ChunkStore
+    downloader: ChunkDownloader
+    revisions: Collection[ChunkRevision]  # with distinct digests
+    routing: Routing | None  # None: the peers send everything
+    uses_packs: bool  # otherwise every revision is a snapshot in its own file
+    # A commit waits, so snapshots are deferred, and the stored revisions are read from the disk.
+    is_final_vote: bool
+    _check: DiskCheck = field(default_factory=DiskCheck, init=False)
+    _intact_digests: set[Digest] = field(default_factory=set, init=False)
+    _unreachable_sources: set[Address | None] = field(default_factory=set, init=False)
+
+    async def store_revisions(self) -> None:
+        """Return once this disk durably rebuilds every revision."""
+        stored, rebuilds, downloads = await asyncio.to_thread(self._plan_transfers)
+        async with open_chunk_writer(self.chunks, self.uses_packs) as writer:
+            await run_all(
+                [
+                    self._download_steps(writer, rebuilds),
+                    self._download_snapshots(writer, downloads),
+                    self._verify_revisions(writer, stored),
+                ]
+            )
+        attempted = (*stored, *(rebuild.revision for rebuild in rebuilds))
+        if failed := [r for r in attempted if r.digest not in self._intact_digests]:
+            async with open_chunk_writer(self.chunks, self.uses_packs) as writer:
+                await self._download_snapshots(writer, failed)
+
+    def _plan_transfers(self) -> tuple[list[ChunkRevision], list[_Rebuild], list[ChunkRevision]]:
+        """Return the revisions to verify, to rebuild from steps, and to download whole."""
+        stored, missing, rebuilds, downloads = list[ChunkRevision](), list[ChunkRevision](), [], []
+        for revision in self.revisions:
+            (stored if self.chunks.find_chain(revision.digest) else missing).append(revision)
+        for revision in missing:
+            if rebuild := self._plan_rebuild(revision, len(missing) > SMALL_CHUNKS_PER_BATCH):
+                rebuilds.append(rebuild)
+            else:
+                downloads.append(revision)
+        return stored if self.is_final_vote else [], rebuilds, downloads
+
+    def _plan_rebuild(self, revision: ChunkRevision, has_many_chunks: bool) -> _Rebuild | None:
+        size, find_chain = revision.chunk.size, self.chunks.find_chain
+        is_exact = all(step.encoding.is_exact for step in revision.steps)
+        if is_exact and has_many_chunks and is_small_chunk(size):
+            return None  # reading the bases would take longer than receiving the chunks
+        if not (steps := select_chain(revision.steps, size, lambda d: bool(find_chain(d)))):
+            return None
+        step_count = len(find_chain(steps[0].base_digest)) - 1 + len(steps)
+        if self.is_final_vote and not is_small_chunk(size):
+            writes_snapshot = step_count > revision.snapshot_period  # the last one is overdue
+        else:
+            writes_snapshot = revision.is_snapshot_due(step_count)
+        writes_snapshot |= not self.uses_packs
+        if is_exact and writes_snapshot and self.routing is None:
+            return None  # a peer would read two chunks to recompute the step
+        return _Rebuild(revision, steps, writes_snapshot)
+
+    async def _verify_revisions(self, writer: ChunkWriter, revisions: list[ChunkRevision]) -> None:
+        def verify_chunk(digest: Digest) -> Iterable[PackItem]:
+            if self.chunks.read_chunk(digest, self._check) is not None:
+                self._intact_digests.add(digest)
+            return ()
+
+        for revision in revisions:
+            await writer.start_job(partial(verify_chunk, revision.digest), revision.chunk.size)
+
+    async def _download_steps(self, writer: ChunkWriter, rebuilds: list[_Rebuild]) -> None:
+        waiting: dict[Digest, list[_Rebuild]] = defaultdict(list)  # by the digest of a step
+        for rebuild in rebuilds:
+            for digest in dict.fromkeys(step.digest for step in rebuild.steps):
+                waiting[digest].append(rebuild)
+
+        async def receive_step(digest: Digest, content: memoryview) -> None:
+            for rebuild in waiting.pop(digest, ()):
+                rebuild.contents[digest] = content
+                if all(step.digest in rebuild.contents for step in rebuild.steps):
+                    job = partial(self._rebuild_revision, rebuild)
+                    await writer.start_job(job, rebuild.revision.chunk.size)
+
+        if not (sources := {d: self._get_source(r[0].revision) for d, r in waiting.items()}):
+            return
+        try:
+            await self.downloader.download_chunks(
+                sources, receive_step, use_replicas=self.routing is None
+            )
+        except RequestError as error:
+            if error.code is ErrorCode.UNREACHABLE:  # which must not cost a second timeout
+                self._unreachable_sources = {sources[digest] for digest in waiting}
+
+    def _rebuild_revision(self, rebuild: _Rebuild) -> Iterator[PackItem]:
+        """Yield what to store, if the disk's base plus the received steps has the right digest."""
+        (digest, chunk, *_), steps = rebuild.revision, rebuild.steps
+        contents, rebuild.contents = rebuild.contents, {}
+        payloads = [Payload(s.encoding, chunk.value_count, contents[s.digest]) for s in steps]
+        content = self.chunks.rebuild_chunk(steps[0].base_digest, payloads, digest, self._check)
+        if content is None:
+            return
+        self._intact_digests.add(digest)
+        if rebuild.writes_snapshot:
+            yield PackItem(digest, content)
+        results = [*(step.base_digest for step in steps[1:]), digest]
+        for step, result in zip(steps, results, strict=True):
+            if not (rebuild.writes_snapshot and step.encoding.is_exact):
+                link = StepLink(step.encoding, step.base_digest, result)
+                yield PackItem(step.digest, contents[step.digest], link)
+
+    async def _download_snapshots(
+        self, writer: ChunkWriter, revisions: list[ChunkRevision]
+    ) -> None:
+        sources = {revision.digest: self._get_source(revision) for revision in revisions}
+        await download_payloads(self.downloader, writer, sources)
+
+    def _get_source(self, revision: ChunkRevision) -> Address | None:
+        source = self.routing.get_address(revision.chunk.index) if self.routing else None
+        return None if source in self._unreachable_sources else source
