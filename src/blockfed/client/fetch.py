@@ -314,7 +314,8 @@ class VersionFetcher:
             stored = stored_chunks[chunk.index]
             if stored.digest not in chunks_by_digest:
                 source = routing.get_address(chunk.index) if routing else None
-                revisions.append(Revision(stored.digest, source, chunk, stored.list_steps(chunk)))
+                steps = stored.list_steps(chunk)
+                revisions.append(Revision(stored.digest, source, chunk, steps, stored.checksum))
             chunks_by_digest[stored.digest].append(chunk)
 
         has_ended = False  # afterwards, an abandoned thread neither stores nor reports progress

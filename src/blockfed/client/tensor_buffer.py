@@ -46,24 +46,24 @@ class TensorBuffer:
 
     def reserve_content(self, chunk: Chunk) -> memoryview:
         """Return memory for a chunk that is not loaded. If possible, it is that of its tensors."""
-        if _is_rounded(chunk):
+        if is_rounded(chunk):
             return np.empty(chunk.size, np.uint8).data
         return self._content[chunk.byte_range].data
 
     def store_payload(self, file: ChunkFile, chunk: Chunk, payload: memoryview) -> None:
         """Load `payload`, which may come from `reserve_content`, and write it to `file`."""
-        copy = None if _is_rounded(chunk) else self.reserve_content(chunk)
+        copy = None if is_rounded(chunk) else self.reserve_content(chunk)
         self.finish_chunk(chunk, payload, chunk_io.write_chunk(file, chunk, payload, copy))
 
     def finish_chunk(self, chunk: Chunk, payload: memoryview, checksum: int) -> None:
         """Load `payload`, which is the filled result of `reserve_content`."""
-        for piece in chunk.slices if _is_rounded(chunk) else ():
+        for piece in chunk.slices if is_rounded(chunk) else ():
             values = self.tensors[piece.name].reshape(-1)
             values[piece.start : piece.stop] = view_values(payload)[piece.chunk_range]
         self.checksums[chunk.index] = checksum
 
 
-def _is_rounded(chunk: Chunk) -> bool:
+def is_rounded(chunk: Chunk) -> bool:
     return chunk.kind is not TensorKind.CONSTANT and chunk.dtype != "F32"
 
 

@@ -19,6 +19,7 @@ from blockfed.client.derived_buffers import repair_derived_buffers
 from blockfed.client.file_recycling import close_descriptor, move_unused_file, open_locked_file
 from blockfed.client.tensor_buffer import TensorBuffer
 from blockfed.client.threads import map_chunks, short_switch_interval
+from blockfed.client.verified_chunks import BasePreloader, VerifiedChunks
 from blockfed.codec.kernels import Values
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
@@ -96,13 +97,26 @@ class VersionCache:
     If no `Version` uses the previous version's file, that file is updated in place.
     """
 
-    def __init__(self, directory: Path, layout: Layout) -> None:
+    def __init__(
+        self, directory: Path, layout: Layout, verified: VerifiedChunks | None = None
+    ) -> None:
+        """`verified` comes from the previous fetch, and `open_version` replaces it."""
+        self.verified = verified or VerifiedChunks()
+        self._preloader: BasePreloader | None = None
         self._directory = create_directory(directory)
         self._layout = layout
         self._version: VersionId | None = None
         self._missing: dict[int, Chunk] = {}
         self._step_bases: dict[int, dict[Digest, ChunkFile]] = {}  # by chunk index
+        self._verified_indexes: set[int] = set()  # whose memory was last filled from `verified`
         self._eviction_lock = threading.Lock()
+
+    def start_preloading(self) -> None:
+        """Use a wait for the next version. Only the first of repeated waits does so."""
+        preloader, self.verified.preloader = self.verified.preloader, None
+        if preloader and preloader.is_worthwhile():
+            self._preloader = preloader
+            asyncio.get_running_loop().run_in_executor(None, preloader.load_chunks)
 
     async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
@@ -125,9 +139,18 @@ class VersionCache:
         """A chunk's bases are offered once, so that a retry does not repeat a corrupt one."""
         with contextlib.suppress(KeyError, OSError):  # evicted, or unreadable
             file = self._step_bases.pop(chunk.index)[digest]
-            file.read_into(chunk, content := self._buffer.reserve_content(chunk))
-            return content
+            content = self._buffer.reserve_content(chunk)
+            if self.is_base_verified(chunk) and self.verified.digests[chunk.index] == digest:
+                return content  # preloaded
+            self._verified_indexes.discard(chunk.index)
+            if (checksum := chunk_io.read_chunk(file, chunk, content)) is not None:
+                if self.verified.contains_chunk(chunk, digest, checksum):
+                    self._verified_indexes.add(chunk.index)
+                return content
         return None
+
+    def is_base_verified(self, chunk: Chunk) -> bool:
+        return chunk.index in self._verified_indexes
 
     def open_version(
         self, version: VersionId, manifest: Manifest, block_names: Sequence[str]
@@ -136,6 +159,10 @@ class VersionCache:
         for path in self._list_other_files(version.digest):
             _delete_in_background(path)
         try:
+            checksums = self._buffer.checksums.copy()
+            digests = {index: self._expected[index].digest for index in checksums}
+            preloader = BasePreloader(self._path, self._layout, checksums)
+            self.verified = VerifiedChunks(digests, checksums, preloader)
             return self._build_version(version, manifest, block_names)
         finally:
             self.close_files()
@@ -156,7 +183,9 @@ class VersionCache:
 
     def close_files(self) -> None:
         """A traceback may keep this cache alive, and with it a version's memory and disk space."""
-        self._version, self._step_bases = None, {}
+        if self._preloader:
+            self._preloader.stop()
+        self._version, self._preloader, self._step_bases = None, None, {}
         with contextlib.suppress(AttributeError):
             del self._file, self._buffer
 
@@ -207,7 +236,12 @@ class VersionCache:
         )
         self._file = open_locked_file(path, os.O_RDWR | os.O_CREAT)
         os.ftruncate(self._file.descriptor, max(self._layout.size, 1))
-        self._buffer = TensorBuffer(self._layout, chunks)
+        preloader, indexes = self._preloader, {chunk.index for chunk in chunks}
+        preloaded = preloader.take_buffer(self._layout, indexes) if preloader else None
+        self._buffer, self._verified_indexes = preloaded or (
+            TensorBuffer(self._layout, chunks),
+            set(),
+        )
         # After an unfinished update in place, no manifest tells which revision a chunk has.
         is_own_file = is_moved and len(other_paths) == 1
         if not is_new or (is_moved and not is_own_file):
@@ -275,12 +309,15 @@ class VersionCache:
 
         def load_chunk(chunk: Chunk) -> None:
             content = self._buffer.reserve_content(chunk)
-            checksum = None
+            checksum, digest = None, self._expected[chunk.index].digest
+            self._verified_indexes.discard(chunk.index)
             with contextlib.suppress(OSError):  # a download overwrites an unreadable sector
                 checksum = chunk_io.read_chunk(file, chunk, content)
             if checksum is None:
                 return
-            if (digest := compute_digest(content)) != self._expected[chunk.index].digest:
+            if not self.verified.contains_chunk(chunk, digest, checksum):
+                digest = compute_digest(content)
+            if digest != self._expected[chunk.index].digest:
                 if self._is_step_base(chunk, digest):
                     self._step_bases.setdefault(chunk.index, {})[digest] = file
             elif file is self._file:

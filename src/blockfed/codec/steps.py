@@ -21,18 +21,25 @@ def select_chain(
     steps: Sequence[StoredStep], chunk_size: int, has_base: Callable[[Digest], bool]
 ) -> Sequence[StoredStep]:
     """Return the fewest steps from a local base, or none if the whole chunk costs less."""
-    steps = trim_chain(steps, chunk_size)
+    size = 0
     for index in reversed(range(len(steps))):
-        if not CODECS[steps[index].encoding].is_fast:
+        step = steps[index]
+        if (size := size + step.size) >= chunk_size or not CODECS[step.encoding].is_fast:
             break
-        if has_base(steps[index].base_digest):
+        if has_base(step.base_digest):
             return steps[index:]
     return ()
 
 
-def rebuild_chunk(base: memoryview, steps: Sequence[Payload], digest: Digest) -> memoryview | None:
+def rebuild_chunk(
+    base: memoryview,
+    steps: Sequence[Payload],
+    digest: Digest,
+    is_intact: Callable[[memoryview], bool] = lambda _: False,
+) -> memoryview | None:
     """Return the chunk named `digest`, or None if `base` plus `steps` is not that chunk.
 
+    A result that the cheaper check `is_intact` accepts is not hashed.
     No argument needs to be verified first. A writable `base` is overwritten with the result.
     """
     try:
@@ -41,7 +48,7 @@ def rebuild_chunk(base: memoryview, steps: Sequence[Payload], digest: Digest) ->
         content = view_bytes(fold_payloads(values, terms, None if base.readonly else values))
     except ValueError:
         return None
-    return content if compute_digest(content) == digest else None
+    return content if is_intact(content) or compute_digest(content) == digest else None
 
 
 @np.errstate(all="ignore")

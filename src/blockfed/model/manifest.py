@@ -9,7 +9,14 @@ from pydantic import ConfigDict, Field, PrivateAttr, ValidationInfo, field_valid
 
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Chunk, Layout
-from blockfed.model.record import OMIT_IF_EMPTY, Count, Digest, Record, is_unknown_code
+from blockfed.model.record import (
+    OMIT_IF_EMPTY,
+    OMIT_IF_NONE,
+    Count,
+    Digest,
+    Record,
+    is_unknown_code,
+)
 from blockfed.model.schema import SchemaExtension
 
 _ENCODINGS = frozenset(Encoding)
@@ -43,6 +50,8 @@ class StoredChunk(Record):
     step: LegacyStep | None = Field(default=None, exclude_if=operator.not_)  # the last, if int8
     # From feature level 2: consecutive steps, of which the last one gives `digest`.
     steps: tuple[StoredStep, ...] = Field(default=(), exclude_if=operator.not_)
+    # From feature level 4, with `steps`: the content's `compute_chunk_checksum`.
+    checksum: Annotated[Count | None, OMIT_IF_NONE] = None
 
     @field_validator("steps", mode="before")
     @classmethod

@@ -128,6 +128,10 @@ class DigestSink(ChunkSink):
             return np.fromfile(path, np.uint8).data
         return None
 
+    def is_base_verified(self, chunk: Chunk) -> bool:
+        """Like a real site that keeps running, this one verified the base in its last fetch."""
+        return True
+
 
 def _write_once(path: str, payload: memoryview) -> None:
     # Another process is writing the same chunk, or has removed the revision.

@@ -10,6 +10,7 @@ from typing import Any
 
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.progress import ProgressCallback
+from blockfed.client.verified_chunks import VerifiedChunks
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import ConfigurationError
@@ -68,6 +69,7 @@ class Site:
         self._profile: Profile | None = None
         self._fetched_number = -1  # the highest version that this client has fetched
         self._fetcher: VersionFetcher | None = None
+        self._verified = VerifiedChunks()
         self._selector = PrecisionSelector(leader)
         self._delivery = UpdateDelivery(
             directory,
@@ -120,8 +122,10 @@ class Site:
         self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
         while True:
             fetcher.highest_seen = read_highest_version(self._directory)
-            cache = VersionCache(self._directory / "cache", profile.layout)
+            cache = VersionCache(self._directory / "cache", profile.layout, self._verified)
             try:
+                if after is not None:
+                    cache.start_preloading()
                 version, manifest = await fetcher.fetch_version(
                     cache, select_blocks, number=number, after=after, on_progress=on_progress
                 )
@@ -141,7 +145,9 @@ class Site:
             elif await asyncio.to_thread(self._record_fetch, profile, version):
                 self._fetched_number = max(self._fetched_number, version.number)
                 block_names = select_blocks(layout)
-                return await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+                result = await asyncio.to_thread(cache.open_version, version, manifest, block_names)
+                self._verified = cache.verified
+                return result
             cache.close_files()
 
     async def reopen_version(

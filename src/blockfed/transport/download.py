@@ -9,6 +9,7 @@ from functools import partial
 from typing import NamedTuple, Protocol
 
 from blockfed.codec.steps import rebuild_chunk, select_chain
+from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Payload
 from blockfed.model.layout import Chunk
 from blockfed.model.manifest import StoredStep
@@ -29,6 +30,7 @@ class Revision(NamedTuple):
     source: Address | None  # None: only the replicas are asked
     chunk: Chunk | None = None
     steps: Sequence[StoredStep] = ()
+    checksum: int | None = None  # as in `StoredChunk`
 
 
 class BaseReader(Protocol):
@@ -40,6 +42,10 @@ class BaseReader(Protocol):
     def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
         """Return the content, unverified. If it is writable, the caller overwrites it."""
         return None
+
+    def is_base_verified(self, chunk: Chunk) -> bool:
+        """Return whether this process has verified the last result of `read_base` for `chunk`."""
+        return False
 
 
 class ChunkDownloader:
@@ -188,15 +194,18 @@ class _Download:
         plan = list(map(self._select_steps, requested.values()))
         await self._read_plan(address, plan, network, claim_digest)
         unread = [r for r in plan if claim_digest(r.digest) and r.digest in self.remaining]
-        if any(revision.steps for revision in plan):
+        if unread and any(revision.steps for revision in plan):
             plan = [revision._replace(steps=()) for revision in unread]
             await self._read_plan(address, plan, network, claim_digest)
 
     def _select_steps(self, revision: Revision) -> Revision:
-        if self.bases is None or revision.chunk is None:
-            return revision._replace(steps=())
-        has_base = partial(self.bases.has_base, revision.chunk)
-        return revision._replace(steps=select_chain(revision.steps, revision.chunk.size, has_base))
+        digest, source, chunk, steps, checksum = revision
+        if not steps:
+            return revision
+        if self.bases is None or chunk is None:
+            return Revision(digest, source, chunk)
+        steps = select_chain(steps, chunk.size, partial(self.bases.has_base, chunk))
+        return Revision(digest, source, chunk, steps, checksum)
 
     async def _read_plan(
         self,
@@ -231,9 +240,11 @@ class _Download:
             await self._store_revision(revision, content)
 
     async def _apply_steps(self, revision: Revision, contents: list[memoryview]) -> None:
-        rebuild = partial(self._rebuild_revision, revision, contents)
-        result = await asyncio.to_thread(rebuild) if self.use_threads else rebuild()
-        for step, content in zip(revision.steps, contents, strict=True):
+        if self.use_threads:
+            result = await asyncio.to_thread(self._rebuild_revision, revision, contents)
+        else:
+            result = self._rebuild_revision(revision, contents)
+        for step, content in zip(revision.steps, contents, strict=True) if self.kept_steps else ():
             if step.digest in self.kept_steps and compute_digest(content) == step.digest:
                 await self.store(step.digest, content)
         if result is not None:
@@ -242,16 +253,21 @@ class _Download:
     def _rebuild_revision(
         self, revision: Revision, contents: list[memoryview]
     ) -> memoryview | None:
-        digest, _, chunk, steps = revision
-        assert self.bases is not None
+        (digest, _, chunk, steps, checksum), bases = revision, self.bases
+        assert bases is not None
         assert chunk is not None
-        if (base := self.bases.read_base(chunk, steps[0].base_digest)) is None:
+        if (base := bases.read_base(chunk, steps[0].base_digest)) is None:
             return None
-        payloads = [
-            Payload(step.encoding, chunk.value_count, content)
-            for step, content in zip(steps, contents, strict=True)
-        ]
-        return rebuild_chunk(base, payloads, digest)
+        # Verified inputs determine the result, so that its checksum only has to detect accidents.
+        has_verified_inputs, payloads = checksum is not None and bases.is_base_verified(chunk), []
+        for step, content in zip(steps, contents, strict=True):
+            has_verified_inputs = has_verified_inputs and compute_digest(content) == step.digest
+            payloads.append(Payload(step.encoding, chunk.value_count, content))
+
+        def is_intact(result: memoryview) -> bool:
+            return has_verified_inputs and compute_chunk_checksum(chunk.index, result) == checksum
+
+        return rebuild_chunk(base, payloads, digest, is_intact)
 
     async def _store_revision(self, revision: Revision, content: memoryview) -> None:
         if revision.digest in self.remaining:

@@ -9,6 +9,7 @@ from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
 from blockfed.codec.kernels import Values, view_bytes, view_values
 from blockfed.codec.steps import trim_chain
 from blockfed.model.capacity import MAX_STEP_COUNT, MAX_STEPS_PER_CHUNK
+from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import StoredChunk, StoredStep
@@ -139,5 +140,6 @@ def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_coun
             digest=digest, base_digest=old.digest, encoding=encoding, size=len(content)
         )
         steps = (*old.list_steps(chunk), last)[-max_step_count:]
-        new = new.replace(steps=tuple(trim_chain(steps, chunk.size)))
+        checksum = compute_chunk_checksum(chunk.index, contents[0])
+        new = new.replace(steps=tuple(trim_chain(steps, chunk.size)), checksum=checksum)
     return _Result(new, payloads, step.squared_step_norm)
