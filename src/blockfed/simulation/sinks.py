@@ -3,12 +3,11 @@
 import asyncio
 import contextlib
 import fcntl
+import mmap
 import os
 import shutil
 from collections.abc import Iterable, Sequence
 from pathlib import Path
-
-import numpy as np
 
 from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
 from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
@@ -20,6 +19,8 @@ from blockfed.storage.files import TEMPORARY_SUFFIX, WRITE_BYTES
 from blockfed.transport.leader import LeaderClient
 
 SPARE_REVISION_COUNT = 1  # a slow site may still be rebuilding the previous revision
+MIN_MAPPED_BYTES = 256 << 10
+MAX_CACHED_BASE_COUNT = 2048  # each mapping holds a descriptor
 
 
 class StepBases(ChunkSink):
@@ -29,6 +30,9 @@ class StepBases(ChunkSink):
         self._directory = directory
         self._layout = layout
         self._newest_number = -1
+        # The paths that are known to exist since the newest version, and some of their contents.
+        self._existing_paths: set[str] = set()
+        self._contents: dict[str, memoryview] = {}
 
     async def fetch_version(self, leader: LeaderClient, profile: Profile, number: int) -> None:
         """Download version `number`, unless another process has done so."""
@@ -46,7 +50,36 @@ class StepBases(ChunkSink):
         return [c for c in parameter_chunks if not os.path.exists(self._get_offered_path(c))]
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
-        _write_once(self._get_offered_path(chunk), payload)
+        self.write_base(self._get_offered_path(chunk), payload)
+
+    def contains_path(self, path: str) -> bool:
+        if path not in self._existing_paths and os.path.exists(path):
+            self._existing_paths.add(path)
+        return path in self._existing_paths
+
+    def write_base(self, path: str, payload: memoryview) -> None:
+        if self.contains_path(path):
+            return
+        # Another process is writing the same chunk, or has removed the revision.
+        with contextlib.suppress(FileExistsError, FileNotFoundError):
+            os.makedirs(os.path.dirname(path), exist_ok=True)
+            with open(temporary_path := path + TEMPORARY_SUFFIX, "xb") as file:
+                for start in range(0, len(payload), WRITE_BYTES):
+                    file.write(payload[start : start + WRITE_BYTES])
+            os.replace(temporary_path, path)
+
+    def load_base(self, path: str) -> memoryview:
+        """Return it without a copy, as does a real site that has loaded it during the commit."""
+        if (content := self._contents.get(path)) is None:
+            is_cached = len(self._contents) < MAX_CACHED_BASE_COUNT
+            with open(path, "rb", buffering=0) as file:
+                if is_cached and os.fstat(file.fileno()).st_size >= MIN_MAPPED_BYTES:
+                    content = memoryview(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ))
+                else:
+                    content = memoryview(file.read())
+            if is_cached:
+                self._contents[path] = content
+        return content
 
     def get_path(self, chunk: Chunk, manifest: Manifest, digest: Digest) -> str:
         return f"{self._directory}/{chunk.block}.{manifest.blocks[chunk.block].revision}/{digest}"
@@ -55,6 +88,8 @@ class StepBases(ChunkSink):
         """Delete, in the background, the revisions that precede every chain of `manifest`."""
         if manifest.number > self._newest_number:
             self._newest_number = manifest.number
+            self._existing_paths.clear()
+            self._contents.clear()
             asyncio.get_running_loop().run_in_executor(None, self._remove_directories, manifest)
 
     def _remove_directories(self, manifest: Manifest) -> None:
@@ -107,7 +142,7 @@ class DigestSink(ChunkSink):
         self._digests[chunk.index] = digest = self._offered.pop(chunk.index).digest
         if self._bases and chunk.kind is TensorKind.PARAMETER:
             path = self._bases.get_path(chunk, self._manifest, digest)
-            _write_once(path, payload)
+            self._bases.write_base(path, payload)
             self._base_paths[chunk.index] = path
 
     def list_digests(self) -> dict[str, list[Digest]]:
@@ -119,26 +154,16 @@ class DigestSink(ChunkSink):
         }
 
     def has_base(self, chunk: Chunk, digest: Digest) -> bool:
-        path = self._base_paths.get(chunk.index)
-        return digest == self._digests[chunk.index] and path is not None and os.path.exists(path)
+        path, is_held = self._base_paths.get(chunk.index), digest == self._digests[chunk.index]
+        return bool(is_held and path and self._bases and self._bases.contains_path(path))
 
     def read_base(self, chunk: Chunk, digest: Digest) -> memoryview | None:
-        path = self._base_paths.pop(chunk.index)
-        with contextlib.suppress(FileNotFoundError):
-            return np.fromfile(path, np.uint8).data
-        return None
+        assert self._bases is not None
+        try:
+            return self._bases.load_base(self._base_paths.pop(chunk.index))
+        except FileNotFoundError:
+            return None
 
     def is_base_verified(self, chunk: Chunk) -> bool:
         """Like a real site that keeps running, this one verified the base in its last fetch."""
         return True
-
-
-def _write_once(path: str, payload: memoryview) -> None:
-    # Another process is writing the same chunk, or has removed the revision.
-    with contextlib.suppress(FileExistsError, FileNotFoundError):
-        if not os.path.exists(path):
-            os.makedirs(os.path.dirname(path), exist_ok=True)
-            with open(temporary_path := path + TEMPORARY_SUFFIX, "xb") as file:
-                for start in range(0, len(payload), WRITE_BYTES):
-                    file.write(payload[start : start + WRITE_BYTES])
-            os.replace(temporary_path, path)
