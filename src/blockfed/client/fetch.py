@@ -86,7 +86,11 @@ class ChunkSink(BaseReader, Protocol):
         """Select the version that `store_chunk` belongs to, and return the missing `chunks`."""
 
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
-        """Keep a chunk whose digest has been verified."""
+        """Keep a chunk whose content has been verified."""
+
+    def is_base_verified(self, chunk: Chunk) -> bool:
+        """Return whether this process has verified the last result of `read_base` for `chunk`."""
+        return False
 
 
 @dataclass(frozen=True)
@@ -335,6 +339,7 @@ class VersionFetcher:
                     store_chunks,
                     use_replicas=sources.use_replicas,
                     routing=routing,
+                    is_base_verified=sink.is_base_verified,
                 )
         finally:
             has_ended = True

@@ -43,10 +43,6 @@ class BaseReader(Protocol):
         """Return the content, unverified. If it is writable, the caller overwrites it."""
         return None
 
-    def is_base_verified(self, chunk: Chunk) -> bool:
-        """Return whether this process has verified the last result of `read_base` for `chunk`."""
-        return False
-
 
 class ChunkDownloader:
     def __init__(
@@ -99,6 +95,7 @@ class ChunkDownloader:
         kept_steps: Container[Digest] = (),
         use_threads: bool = False,
         routing: Routing | None = None,
+        is_base_verified: Callable[[Chunk], bool] | None = None,
     ) -> None:
         """Pass each revision to `store`, verified, from its own source or else from a replica.
 
@@ -106,12 +103,16 @@ class ChunkDownloader:
         or the base then is missing or corrupt. Those of `kept_steps` that arrive are stored too.
         With `use_threads`, reading a base and adding its steps do not block the event loop.
         With `routing`, a chunk's alternates relieve a slow source.
+        If `is_base_verified` holds after `read_base`, the digests of the steps and the checksum of
+        the result replace the digest of the result.
 
         If some remain, raises `not_found` if every replica answered that it lacks them, else the
         last error. With a `ThreadedNetwork`, several threads call `store` at once.
         """
         remaining = {revision.digest: revision for revision in revisions}
-        download = _Download(remaining, bases, store, kept_steps, use_threads, self.timeout)
+        download = _Download(
+            remaining, bases, store, kept_steps, use_threads, self.timeout, is_base_verified
+        )
         groups: dict[Address, list[Revision]] = defaultdict(list)
         for revision in remaining.values():
             if revision.source:
@@ -166,6 +167,7 @@ class _Download:
     kept_steps: Container[Digest]
     use_threads: bool
     timeout: float
+    is_base_verified: Callable[[Chunk], bool] | None = None
 
     async def probe_source(self, address: Address, network: Network) -> None:
         request = ChunkRequest(digests=())
@@ -259,7 +261,10 @@ class _Download:
         if (base := bases.read_base(chunk, steps[0].base_digest)) is None:
             return None
         # Verified inputs determine the result, so that its checksum only has to detect accidents.
-        has_verified_inputs, payloads = checksum is not None and bases.is_base_verified(chunk), []
+        has_verified_inputs = bool(
+            checksum is not None and self.is_base_verified and self.is_base_verified(chunk)
+        )
+        payloads = []
         for step, content in zip(steps, contents, strict=True):
             has_verified_inputs = has_verified_inputs and compute_digest(content) == step.digest
             payloads.append(Payload(step.encoding, chunk.value_count, content))
