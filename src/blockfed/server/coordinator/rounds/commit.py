@@ -10,7 +10,7 @@ from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
-from blockfed.protocol.workers import FINALIZE, Finalize
+from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.rules.optimizer_resets import (
@@ -52,7 +52,14 @@ async def finalize_round(
         ),
         bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
     )
+    if context.state_store.state.feature_level < 4:
+        replies = list(map(_remove_checksums, replies))
     return await _build_record(context, *sealed.build_version(replies), context.layout)
+
+
+def _remove_checksums(reply: FinalizeReply) -> FinalizeReply:
+    chunks = {index: stored.replace(checksum=None) for index, stored in reply.new_chunks.items()}
+    return reply.replace(new_chunks=chunks)
 
 
 def list_rollback_sources(context: LeaderContext, number: int) -> list[int]:
