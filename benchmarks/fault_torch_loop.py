@@ -30,7 +30,7 @@ from blockfed.testing.history.events import OBSERVER, Accept, Failure, Fetch, Ou
 from blockfed.testing.history.probe import PRIVATE_BLOCK, PRIVATE_MARKER
 from blockfed.testing.record import Recorder, read_events
 from blockfed.torch import join_federation
-from blockfed.torch.loops.held_blocks import KeptBlocks
+from blockfed.torch.loops import site_progress
 
 KILL_PROBABILITY = 0.05
 
@@ -127,24 +127,24 @@ class TorchSite(logging.Handler):
         self.private_values[-1] = self.sequence
 
 
-def drop_held_progress(record_outcome):
+def drop_held_progress(plan_merge):
     """The checker identifies an update by its pattern, and kept progress would add an earlier one.
 
     Only progress that the loop is entitled to keep is dropped, so the checker sees any other.
     """
 
-    def record_and_drop(kept, outcome, drop_reason, version, *arguments):
-        record_outcome(kept, outcome, drop_reason, version, *arguments)
-        counted_blocks = outcome.counted_blocks if outcome else ()
-        held_blocks = [
+    def plan_and_drop(record, outcome, version, *arguments):
+        plan = plan_merge(record, outcome, version, *arguments)
+        counted_blocks = getattr(outcome, "counted_blocks", ())
+        held_blocks = {
             name
-            for name, block in kept.blocks.items()
+            for name, block in plan.source.kept_blocks.items()
             if block.parameter_digest == version.parameter_digests[name]
-            and (block.is_omitted or name not in counted_blocks)
-        ]
-        kept.discard_blocks(() if drop_reason else held_blocks)
+            and (block.is_omitted or not (plan.drop_reason or name in counted_blocks))
+        }
+        return plan._replace(source=plan.source.select_blocks(plan.source.blocks - held_blocks))
 
-    return mock.patch.object(KeptBlocks, "record_outcome", record_and_drop)
+    return mock.patch.object(site_progress, "plan_merge", plan_and_drop)
 
 
 def run_site(directory, name):
@@ -155,7 +155,7 @@ def run_site(directory, name):
     )
     logger.addHandler(site)
     logger.setLevel(logging.INFO)
-    with drop_held_progress(KeptBlocks.record_outcome):
+    with drop_held_progress(site_progress.plan_merge):
         site.run_rounds()
 
 

@@ -22,8 +22,8 @@ from torch import distributed, nn
 
 from blockfed import Client
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.loops.merger import Merger
 from blockfed.torch.loops.progress import PROGRESS_FILE_NAME, RECORD_KEY
+from blockfed.torch.loops.schedule import Merger
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.tensors.quantized import UnchangedArrays
 

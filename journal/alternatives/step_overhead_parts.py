@@ -27,7 +27,7 @@ PARTS = [
     (OptimizerModes, "record_step_start"),
     (Termination, "_wrap_handlers"),
     (continuous.ContinuousSite, "finish_step"),
-    (continuous.ContinuousSite, "_select_action"),
+    (continuous.Merger, "count_step"),
     (boundary.Boundary, "_list_records"),
     (checksums.ChecksumReader, "compute_checksums"),
     (revert_check.RevertCheck, "record_step"),

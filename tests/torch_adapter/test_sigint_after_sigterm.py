@@ -13,7 +13,7 @@ from blockfed import Client
 from blockfed.torch import join_continuously, join_federation
 from blockfed.torch.boundaries import termination as termination_module
 from blockfed.torch.loops.continuous import ContinuousSite
-from blockfed.torch.loops.merger import Merger
+from blockfed.torch.loops.schedule import Merger
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until

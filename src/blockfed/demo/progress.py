@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from blockfed.demo.dataset import Arrays
-from blockfed.torch.loops.held_blocks import CARRY_FACTOR
+from blockfed.torch.loops.round_state import CARRY_FACTOR
 
 
 @dataclass(frozen=True)

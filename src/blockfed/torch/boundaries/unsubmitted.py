@@ -17,8 +17,9 @@ from blockfed.site.updates.changes import ChangeKind, classify_change
 from blockfed.storage.model_file import ModelFile
 from blockfed.torch.boundaries.last_binding import rebind_shared_tensors
 from blockfed.torch.loops.progress import write_tensors
-from blockfed.torch.loops.session import SAVE_ERRORS, SiteSession
-from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
+from blockfed.torch.loops.session import log_save_errors
+from blockfed.torch.loops.site_progress import SiteProgress
+from blockfed.torch.tensors.arrays import convert_to_array
 from blockfed.torch.tensors.binding import ModelBinding, ModelMismatchError
 
 UNSUBMITTED_FILE_NAME = "unsubmitted.safetensors"
@@ -42,22 +43,17 @@ def find_changed_blocks(
 
 
 def save_unsubmitted_training(
-    binding: ModelBinding,
-    base: Version,
-    site_directory: Path,
-    omitted_blocks: Collection[str],
-    step_count: int,
-    max_staleness: int,
+    progress: SiteProgress, binding: ModelBinding, omitted_blocks: Collection[str], step_count: int
 ) -> None:
     """Write the shared tensors as a file for `blockfed submit`, if a parameter has changed.
 
     `omitted_blocks` get the values of `base`, because a later update offers their training.
     """
-    names = binding.get_tensors(omitted_blocks)
-    replacements = {name: convert_to_tensor(base.tensors[name]) for name in names}
+    base = progress.base
+    replacements = {name: progress.read_base(name) for name in binding.get_tensors(omitted_blocks)}
     if not (changed_blocks := find_changed_blocks(binding, base, replacements)):
         return
-    path = site_directory / UNSUBMITTED_FILE_NAME
+    path = progress.session.client.directory / UNSUBMITTED_FILE_NAME
     with contextlib.suppress(FileNotFoundError):
         earlier_path = path.rename(path.with_stem(f"{path.stem}-{uuid.uuid4().hex[:8]}"))
         logger.warning("an earlier round's %s is now %s", path.name, earlier_path)
@@ -70,33 +66,23 @@ def save_unsubmitted_training(
         base.number,
         path,
     )
-    _delete_earlier_files(path, base, max_staleness)
+    _delete_earlier_files(path, base, progress.info.status.max_staleness)
 
 
 @contextlib.contextmanager
 def save_on_mismatch(
-    session: SiteSession,
-    base: Version,
-    omitted_blocks: Collection[str],
-    step_count: int,
-    max_staleness: int,
+    progress: SiteProgress, omitted_blocks: Collection[str], step_count: int
 ) -> Iterator[None]:
     """Write that file through the last valid binding, if the body raises `ModelMismatchError`."""
     try:
         yield
     except ModelMismatchError:
-        try:
+        session = progress.session
+        with log_save_errors(f"the training since version {progress.base.number} was not saved"):
             if not session.privacy:  # `blockfed submit` refuses every file under a budget
-                binding, directory = (
-                    rebind_shared_tensors(session.binding),
-                    session.client.directory,
-                )
+                binding = rebind_shared_tensors(session.binding)
                 session.revert_check.verify(binding)
-                save_unsubmitted_training(
-                    binding, base, directory, omitted_blocks, step_count, max_staleness
-                )
-        except SAVE_ERRORS as error:
-            logger.error("the training since version %d was not saved: %s", base.number, error)
+                save_unsubmitted_training(progress, binding, omitted_blocks, step_count)
         raise
 
 

@@ -81,7 +81,7 @@ class ContinuousCallback:
     def copy_unchanged_progress(self) -> None:
         """Like `copy_progress`, for a hook that may follow another callback's swap of weights."""
         if self.site and not self._is_in_site_call:
-            boundary = self.site._boundary
+            boundary = self.site._runner.boundary
             if not boundary.has_copy and boundary.matches_module():
                 self.site.copy_progress()
 

@@ -5,7 +5,6 @@ import logging
 import sys
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
-from enum import IntEnum
 from pathlib import Path
 from typing import SupportsFloat
 
@@ -14,23 +13,20 @@ from torch import nn
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.updates.counts import validate_count
-from blockfed.torch.boundaries.boundary import Boundary, find_private_paths
 from blockfed.torch.boundaries.failed_runs import end_failed_run
-from blockfed.torch.boundaries.private_saver import PrivateSaver
 from blockfed.torch.boundaries.termination import termination
-from blockfed.torch.declarations.declaration import AmbiguousTrainingError, BlockSelector
+from blockfed.torch.declarations.declaration import AmbiguousTrainingError
 from blockfed.torch.loops.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
-from blockfed.torch.loops.limits import IterateCopies
-from blockfed.torch.loops.merger import Merger
-from blockfed.torch.loops.session import SAVE_ERRORS, SiteSession
-from blockfed.torch.loops.step_mask import find_parameter_blocks, mask_steps
-from blockfed.torch.optim.schedule_free import OptimizerModes
+from blockfed.torch.loops.round_runner import RoundRunner
+from blockfed.torch.loops.schedule import EXIT_SILENCE_SECONDS, Merger, StepAction
+from blockfed.torch.loops.session import SiteSession, log_save_errors
+from blockfed.torch.loops.snapshot_progress import SnapshotProgress
+from blockfed.torch.loops.step_mask import mask_steps
 from blockfed.torch.optim.steps import observe_step_starts
 from blockfed.torch.optim.weight_copies import TensorWriter
 from blockfed.torch.parallel.exit_barrier import BoundaryMatch
 from blockfed.torch.parallel.ranks import RankGroup
-from blockfed.torch.tensors.statistics import find_frozen_layers, freeze_layers
 
 MISMATCH_MESSAGE = (
     "the job was interrupted while the parameters differed from those at the last finish_step; "
@@ -40,14 +36,6 @@ MISMATCH_MESSAGE = (
 VersionCallback = Callable[["ContinuousSite"], object]
 
 logger = logging.getLogger(__name__)
-
-
-class _Action(IntEnum):
-    SNAPSHOT = 1
-    MERGE = 2
-    EXIT = 3
-    LIMIT = 4
-    EXTEND_LIMITS = 5
 
 
 @contextlib.contextmanager
@@ -80,16 +68,15 @@ def join_continuously(
             "FullyShardedDataParallel is not supported; shard the module with fully_shard (FSDP2)"
         )
     end_failed_run(site_directory)
-    site = ContinuousSite(
-        model, Path(site_directory), example_counts, steps_per_round, on_version, timeout
-    )
+    runner: RoundRunner[SnapshotProgress] = RoundRunner(model, site_directory, RankGroup(model))
+    site = ContinuousSite(runner, example_counts, on_version, timeout)
 
     def end_at_exit() -> None:
         site._end_early(getattr(sys, "last_value", None) or SystemExit())  # an uncaught exception
 
-    with termination.watch_loop(end_at_exit, site._ranks.has_peers), site._resources:
+    with termination.watch_loop(end_at_exit, runner.ranks.has_peers), runner.resources:
         try:
-            site._start(site_directory, unchecked_tensors)
+            site._start(site_directory, steps_per_round, unchecked_tensors)
             yield site
             site._finish()
         except BaseException as error:
@@ -101,14 +88,11 @@ class ContinuousSite:
     """The value of a `join_continuously` block."""
 
     _merger: Merger  # on the rank that owns the client
-    _private_saver: PrivateSaver
 
     def __init__(
         self,
-        model: nn.Module,
-        site_directory: Path,
+        runner: RoundRunner[SnapshotProgress],
         example_counts: Mapping[str, int],
-        steps_per_round: int | None,
         on_version: VersionCallback | None,
         timeout: float | None,
     ) -> None:
@@ -116,18 +100,9 @@ class ContinuousSite:
         self.base_version = 0  # the last version that was merged
         self.frozen_blocks: frozenset[str] = frozenset()  # as of that version; updates omit them
         self.paused_seconds = 0.0  # the total time in `finish_step`
-        self.limited_blocks: frozenset[str] = frozenset()  # further steps are left out of these
-        self._model = model
-        self._steps_per_round = steps_per_round
+        self._runner, self._model, self._ranks = runner, runner.model, runner.ranks
         self._on_version = on_version
         self._timeout = timeout
-        self._ranks = RankGroup(model)
-        self._iterates = IterateCopies(model)
-        self._boundary = Boundary(
-            model, site_directory.absolute() if self._ranks.is_owner else None
-        )
-        self._modes = OptimizerModes(model, self._boundary)
-        self._resources = contextlib.ExitStack()
         self._metrics: dict[str, SupportsFloat] = {}
         self._step_started_at = 0.0
         self._is_ready = False  # False in a call, after its failure, and after the exit
@@ -136,6 +111,11 @@ class ContinuousSite:
         self._holds_whole_version = False
         self._is_exit_shared = False  # every rank leaves the block after the same step
         self._exit_started_at: float | None = None
+
+    @property
+    def limited_blocks(self) -> frozenset[str]:
+        """The blocks that have reached a limit, whose further steps are left out."""
+        return self._runner.limited_blocks
 
     @termination.defer_exit()
     def finish_step(
@@ -158,18 +138,19 @@ class ContinuousSite:
                 "or after it has raised an error; enter a new block"
             )
         started_at = time.monotonic()
-        self._private_saver.record_boundary()
-        self._record_boundary()
+        self._runner.finish_step()
         step_counts = convert_step_examples(example_count, self.example_counts)
         self._is_ready = False
         self.record_metrics(metrics or {})
         step_seconds = started_at - self._step_started_at
         termination.finish_step(step_seconds)
-        action = self._ranks.run_on_owner(lambda: self._select_action(step_seconds, step_counts))
+        action = self._ranks.run_on_owner(
+            lambda: self._merger.count_step(self.example_counts, step_counts, step_seconds)
+        )
         if action is not None:
-            with self._modes.enter_load_modes(self._ranks):
+            with self._runner.modes.enter_load_modes(self._ranks):
                 self._run_action(action, step_seconds)
-            self._record_boundary()
+            self._runner.record_boundary()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
 
@@ -185,7 +166,7 @@ class ContinuousSite:
                 "call copy_progress between two steps of a join_continuously block, not in "
                 "on_version"
             )
-        self._copy_values()
+        self._runner.copy_values()
 
     def record_metrics(self, metrics: Mapping[str, SupportsFloat]) -> None:
         """Set training metrics of the next update, without counting a step."""
@@ -207,91 +188,60 @@ class ContinuousSite:
         if self._ranks.is_owner:
             self._merger.start_report(metrics, example_count)
 
-    def _record_boundary(self) -> None:
-        """After SIGTERM, the program may swap weights for a checkpoint on its way out."""
-        if termination.is_requested:
-            self._copy_values()
-        else:
-            self._boundary.record_state()
-
-    def _copy_values(self) -> None:
-        if not self._ranks.is_owner and self._ranks.module is self._model:
-            return  # a replica's values are never sent
-        try:
-            self._boundary.copy_values()
-        except OSError as error:
-            logger.warning("the parameters were not copied for an interruption: %s", error)
-
     @use_training_mode
-    def _run_action(self, action: _Action | None, step_seconds: float) -> None:
-        if action == _Action.LIMIT:
-            self._ranks.gather_state()
-            paths, self.limited_blocks = self._ranks.run_on_owner(self._limit_blocks)
-            self._iterates.save_iterates(paths)
-            action = self._ranks.run_on_owner(lambda: self._select_transfer(step_seconds))
-        if action == _Action.EXIT:
+    def _run_action(self, action: StepAction | None, step_seconds: float) -> None:
+        if action == StepAction.LIMIT:
+            due_blocks = self._ranks.run_on_owner(lambda: self._merger.find_due_blocks())
+            self._runner.limit_blocks(due_blocks)
+            action = self._ranks.run_on_owner(lambda: self._merger.select_transfer(step_seconds))
+        if action == StepAction.EXIT:
             self._ranks.gather_inputs()
             self._is_exit_shared = True
             termination.raise_exit()
         if action is not None:
             self._gather_counted_state()
-        if action == _Action.SNAPSHOT:
+        if action == StepAction.SNAPSHOT:
             try:
                 self._ranks.run_on_owner(self._start_update)
             except AmbiguousTrainingError as error:
                 error.add_note("With join_continuously, set those counts in site.example_counts.")
-                self._record_boundary()
+                self._runner.record_boundary()
                 self._is_ready = True
                 raise
             TensorWriter(self._model).restart_copies()
-        elif action == _Action.MERGE:
+        elif action == StepAction.MERGE:
             self._merge_version()
-        elif action == _Action.EXTEND_LIMITS:
+        elif action == StepAction.EXTEND_LIMITS:
             self._ranks.run_on_owner(lambda: self._merger.extend_limits())
-            self.limited_blocks = frozenset()
+            self._runner.reset_limits()
 
     @use_training_mode
-    def _start(self, site_directory: str | Path, unchecked_tensors: Collection[str]) -> None:
-        frozen_paths: list[str] = []
-        parameter_blocks: dict[str, str] = {}
+    def _start(
+        self, directory: str | Path, steps_per_round: int | None, unchecked_tensors: Collection[str]
+    ) -> None:
+        runner, resources = self._runner, self._runner.resources
+        resources.callback(setattr, self, "_is_ready", False)
+        resources.callback(setattr, self, "_holds_whole_version", False)
+        after_client = resources.enter_context(contextlib.ExitStack())
 
-        def connect_to_cluster() -> None:
-            after_client = self._resources.enter_context(contextlib.ExitStack())
-            client = Client(site_directory)
-            self._resources.callback(self._close_client, client)
-            selector = self._resources.enter_context(contextlib.closing(BlockSelector()))
-            session = SiteSession(self._ranks.module, client, selector, self._timeout)
-            self._resources.enter_context(session.progress_store.track_job())
-            self._resources.callback(session.stop_sampling)
-            session.revert_check.exclude_tensors(session.binding, unchecked_tensors)
-            frozen_paths.extend(find_frozen_layers(session.binding))
-            parameter_blocks.update(find_parameter_blocks(session.binding))
-            self._merger = Merger(session, self.example_counts)
-            self._resources.callback(delattr, self, "_merger")  # frees both host copies
-            self._resources.callback(self._merger.close, after_client)
-            self._resources.callback(termination.defer_exit()(self._merger.save_snapshot))
-            self._resources.callback(session.save_after_interruption)
+        def open_client() -> Client:
+            resources.callback(self._close_client, client := Client(directory))
+            return client
 
-        self._resources.callback(self._ranks.close)
-        self._resources.callback(self._modes.close)
-        self._resources.callback(self._boundary.discard_state)
-        self._resources.callback(setattr, self, "_is_ready", False)
-        self._resources.callback(setattr, self, "_holds_whole_version", False)
-        self._ranks.wait_on_owner(connect_to_cluster)
-        paths = self._ranks.run_on_owner(lambda: frozen_paths)
-        self._resources.enter_context(freeze_layers(self._model, paths))
-        self._boundary.private_paths = self._ranks.run_on_owner(
-            lambda: find_private_paths(self._merger._session.binding)
-        )
-        session = self._merger._session if self._ranks.is_owner else None
-        self._private_saver = PrivateSaver(session, self._ranks)
-        self._resources.callback(delattr, self, "_private_saver")
-        blocks = self._ranks.run_on_owner(lambda: parameter_blocks)
-        self._modes.shared_paths = blocks.keys()
-        self._ranks.observe_inputs(blocks, lambda: self._merger._session.selector)
-        self._resources.enter_context(mask_steps(self._model, blocks, lambda: self.limited_blocks))
-        self._load_version(self._ranks.run_on_owner(lambda: self._merger.base.number) or 0)
-        self._ranks.run_on_owner(lambda: self._merger.await_resumed_updates())
+        def create_progress(session: SiteSession) -> SnapshotProgress:
+            progress = SnapshotProgress(session, self.example_counts)
+            self._merger = Merger(progress, steps_per_round)
+            resources.callback(delattr, self, "_merger")
+            resources.callback(self._merger.close, after_client)
+            return progress
+
+        runner.connect_to_cluster(open_client, create_progress, self._timeout, unchecked_tensors)
+        if self._ranks.is_owner:
+            resources.callback(runner.progress.session.save_after_interruption)
+        self._load_version()
+        blocks = runner.parameter_blocks
+        resources.enter_context(mask_steps(self._model, blocks, lambda: runner.limited_blocks))
+        self._ranks.run_on_owner(lambda: runner.progress.await_resumed_updates())
         self._step_started_at, self._is_ready = time.monotonic(), True
         self._is_running = True
         observe_step_starts(termination)
@@ -303,10 +253,10 @@ class ContinuousSite:
             self._end_early(BlockfedError("finish_step has failed"))
             return
         self._is_ready, timeout = False, self._compute_exit_timeout()
-        self._boundary.record_state()
+        self._runner.boundary.record_state()
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
-        with self._modes.enter_load_modes(self._ranks):
+        with self._runner.modes.enter_load_modes(self._ranks):
             self._gather_counted_state()
             if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
                 self._merge_version()
@@ -319,67 +269,62 @@ class ContinuousSite:
     def _end_early(self, error: BaseException) -> None:
         """The other ranks may be anywhere, so the owner submits and saves without a merge."""
         was_running, self._is_running = self._is_running, False
-        with self._resources, contextlib.ExitStack() as load_modes:
-            try:
-                if was_running:
-                    self._end_at_boundary(error, load_modes)
-                elif self._holds_whole_version and self._ranks.is_owner:  # on entry
-                    if not self._boundary.restore_values(is_private_only=True):
-                        self._merger._session.save_unverified_private_blocks()
-                    self._merger._session.save_after_interruption()
-            except SAVE_ERRORS as exit_error:  # must not replace `error`
-                logger.error("the training since the last update may be lost: %s", exit_error)
+        runner, message = self._runner, "the training since the last update may be lost"
+        with runner.resources, contextlib.ExitStack() as load_modes, log_save_errors(message):
+            if was_running:
+                self._end_at_boundary(error, load_modes)
+            elif self._holds_whole_version and self._ranks.is_owner:  # on entry
+                if not runner.boundary.restore_values(is_private_only=True):
+                    runner.progress.session.save_unverified_private_blocks()
+                runner.progress.session.save_after_interruption()
 
     def _end_at_boundary(self, error: BaseException, load_modes: contextlib.ExitStack) -> None:
+        runner, drop_reason = self._runner, None
         # In `on_version`, the progress of the shared blocks is not in the module.
-        is_whole = self._boundary.restore_values(is_private_only=self._holds_whole_version)
-        is_private = is_whole or self._boundary.restore_values(is_private_only=True)
-        drop_reason = None
+        is_whole = runner.boundary.restore_values(is_private_only=self._holds_whole_version)
+        is_private = is_whole or runner.boundary.restore_values(is_private_only=True)
         is_consistent = self._holds_whole_version or self._is_consistent
         if not (is_consistent and termination.is_orderly(error)):
             drop_reason = f"the job ended with {error!r}"
             if self._ranks.is_owner and self._ranks.host_copy:  # before the wait for other ranks
-                self._merger.save_snapshot()
-        elif is_whole:
-            try:
-                load_modes.enter_context(self._modes.enter_load_modes())
-            except ConfigurationError as mode_error:
-                is_whole, drop_reason = False, str(mode_error)
+                runner.progress.save_at_exit()
         has_failed = not (termination.is_requested or isinstance(error, SystemExit))
-        match = self._ranks.gather_after_interruption(
-            BoundaryMatch(is_whole, is_private), has_failed
+        is_whole, mode_error = runner.gather_after_interruption(
+            BoundaryMatch(is_whole, is_private), None if drop_reason else load_modes, has_failed
         )
-        if not (drop_reason or match.is_whole):
-            drop_reason = MISMATCH_MESSAGE
-        if self._ranks.is_owner and not match.is_private:
-            self._merger._session.save_unverified_private_blocks()
+        if not (drop_reason or is_whole):
+            drop_reason = mode_error or MISMATCH_MESSAGE
         if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited
             self._ranks.wait_on_owner(lambda: self._submit_and_close(drop_reason))
         elif self._ranks.is_owner:
             self._submit_and_close(drop_reason)
 
     def _submit_progress(self) -> None:
-        if self._merger.has_unsubmitted_progress:
+        progress = self._runner.progress
+        if not progress.transfer and (progress.step_count or progress.record.blocks):
             self._start_update()
 
     def _submit_and_close(self, drop_reason: str | None) -> None:
+        progress = self._runner.progress
         if drop_reason:
-            self._merger.log_dropped_steps(drop_reason)
+            progress.log_dropped_steps(drop_reason)
             return
         if self._holds_whole_version:
-            self._merger.load_base(with_progress=True)
-        self._merger.limiter.restore_blocks()
+            progress.load_base(with_progress=True)
+        progress.limiter.restore_blocks()
         self._submit_progress()
         self._save_and_close()
 
     def _save_and_close(self) -> None:
+        timeout = self._compute_exit_timeout()
+        seconds = EXIT_SILENCE_SECONDS if timeout is None else min(timeout, EXIT_SILENCE_SECONDS)
         try:
             # First, because a scheduler may kill the job in the wait.
-            self._merger.save_progress(self._compute_exit_timeout())
+            self._runner.progress.save_module(seconds)
         finally:
-            self._merger.save_snapshot()
+            self._runner.progress.save_at_exit()
             self._merger.wait_for_uploads(self._compute_exit_timeout())
-        self._resources.close()
+        self._runner.resources.close()
 
     def _close_client(self, client: Client) -> None:
         if not sys.is_finalizing():  # the client's thread no longer runs then
@@ -391,64 +336,36 @@ class ContinuousSite:
         elapsed_seconds = time.monotonic() - self._exit_started_at
         return None if self._timeout is None else max(0, self._timeout - elapsed_seconds)
 
-    def _select_action(self, step_seconds: float, step_counts: dict[str, int]) -> _Action | None:
-        self._merger.record_training(step_seconds)
-        self._merger.count_step(self.example_counts, step_counts)
-        if termination.is_exit_due:
-            return _Action.EXIT
-        if self._merger.find_due_blocks(self._steps_per_round):
-            return _Action.LIMIT
-        return self._select_transfer(step_seconds)
-
-    def _select_transfer(self, step_seconds: float) -> _Action | None:
-        if self._merger.is_snapshot_due(step_seconds, self._steps_per_round):
-            return _Action.SNAPSHOT
-        if self._merger.is_merge_due:
-            return _Action.MERGE
-        is_extension_due = self._merger.is_extension_due(self._steps_per_round)
-        return _Action.EXTEND_LIMITS if is_extension_due else None
-
-    def _limit_blocks(self) -> tuple[set[str], frozenset[str]]:
-        paths = self._merger.limit_due_blocks(self._steps_per_round)
-        return paths, frozenset(self._merger.limiter.limited_blocks)
-
     def _gather_counted_state(self) -> None:
         """Update the owner's module, and undo the training beyond a limit on every rank."""
         self._ranks.gather_state()
-        if self.limited_blocks:
-            paths = self._ranks.run_on_owner(lambda: self._merger.limiter.restore_blocks())
-            self._ranks.broadcast_state()
-            self._iterates.restore_iterates(paths)
+        self._runner.restore_limited_blocks()
 
     def _start_update(self) -> None:
         try:
-            self._merger.start_update(self.example_counts, self._metrics)
+            self._runner.progress.start_update(self.example_counts, self._metrics)
         except (KeyboardInterrupt, SystemExit):  # a repeated SIGINT; the upload may have started
             self._is_consistent = False
             raise
         self._metrics = {}
 
     def _merge_version(self) -> None:
-        self._is_consistent, self.limited_blocks = False, frozenset()
-        number = self._ranks.run_on_owner(lambda: self._merger.prepare_merge())
-        if number is not None:
-            self._load_version(number)
+        self._is_consistent = False
+        self._runner.reset_limits()
+        if self._ranks.run_on_owner(lambda: self._merger.prepare_merge()) is not None:
+            self._load_version()
         self._is_consistent = True
 
-    def _load_version(self, number: int) -> None:
-        self.base_version = number
-        self.frozen_blocks = self._ranks.run_on_owner(lambda: self._merger.frozen_blocks)
+    def _load_version(self) -> None:
+        runner = self._runner
+        runner.start_round()
+        self.base_version, self.frozen_blocks = runner.base_version, runner.frozen_blocks
         if self._on_version:
             with preserve_training_state(self._model):
-                self._load_base(with_progress=False)
+                runner.load_values(lambda: runner.progress.load_base(with_progress=False))
                 self._holds_whole_version = True
                 with termination.defer_exit(False):  # it may outlast the scheduler's wait
                     self._on_version(self)
             self._holds_whole_version = False
-        self._load_base(with_progress=True)
-        self._modes.record_load()
-
-    def _load_base(self, with_progress: bool) -> None:
-        self._ranks.run_on_owner(lambda: self._merger.load_base(with_progress))
-        self._ranks.broadcast_state()
-        self._boundary.record_state()
+        runner.load_values(lambda: runner.progress.load_base(with_progress=True))
+        runner.modes.record_load()

@@ -16,7 +16,7 @@ from blockfed.site.updates.counts import (
     validate_count,
     validate_counts,
 )
-from blockfed.torch.loops.progress import ProgressRecord
+from blockfed.torch.loops.round_state import ProgressRecord
 from blockfed.torch.tensors.binding import ModelBinding
 
 StepExamples = int | Mapping[str, int] | None

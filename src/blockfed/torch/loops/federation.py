@@ -1,7 +1,6 @@
 """The loop of rounds around a site's own training code."""
 
 import contextlib
-import functools
 import itertools
 import logging
 import sys
@@ -14,57 +13,38 @@ from typing import SupportsFloat
 
 from torch import nn
 
-from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import TensorKind
 from blockfed.site.client import Client, Submission
 from blockfed.site.privacy.policy import PolicyError
-from blockfed.site.rounds import UploadTimer
 from blockfed.site.submission.cancellation import UpdateCancelledError
 from blockfed.site.updates.counts import list_explicit_blocks, validate_step_count
-from blockfed.torch.boundaries.boundary import find_private_paths
 from blockfed.torch.boundaries.failed_runs import end_failed_run
-from blockfed.torch.boundaries.private_saver import PrivateSaver
-from blockfed.torch.boundaries.round_boundary import RoundBoundary
 from blockfed.torch.boundaries.termination import termination
 from blockfed.torch.boundaries.unsubmitted import (
     find_changed_blocks,
     save_on_mismatch,
     save_unsubmitted_training,
 )
-from blockfed.torch.declarations.declaration import BlockSelector
-from blockfed.torch.declarations.gradients import is_capturing_graph
 from blockfed.torch.loops.edit_check import EditLog
 from blockfed.torch.loops.evaluation_state import advance_in_training_mode, use_training_mode
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
-from blockfed.torch.loops.held_blocks import add_omitted_blocks, log_drop
-from blockfed.torch.loops.held_restore import HeldRestore, HeldValues
-from blockfed.torch.loops.limits import IterateCopies, TrainingLimiter
+from blockfed.torch.loops.held_restore import HeldRestore
 from blockfed.torch.loops.outbox_write import OutboxWrite
-from blockfed.torch.loops.progress import SavedProgress
-from blockfed.torch.loops.resume import Resumption
-from blockfed.torch.loops.round_progress import RoundProgress
-from blockfed.torch.loops.session import (
-    SAVE_ERRORS,
-    SiteSession,
-    Update,
-    convert_metrics,
-    log_refusal,
-)
-from blockfed.torch.loops.step_mask import find_parameter_blocks, mask_steps
-from blockfed.torch.optim.schedule_free import OptimizerModes
-from blockfed.torch.optim.step_tracker import StepTracker
-from blockfed.torch.optim.steps import observe_steps
-from blockfed.torch.parallel.exit_barrier import BoundaryMatch
-from blockfed.torch.parallel.ranks import find_process_group
+from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks, log_drop
+from blockfed.torch.loops.round_runner import RoundRunner
+from blockfed.torch.loops.round_state import REFUSAL_REASON, ProgressRecord
+from blockfed.torch.loops.round_steps import RoundSteps
+from blockfed.torch.loops.session import Update, convert_metrics, log_refusal, log_save_errors
+from blockfed.torch.loops.site_progress import SiteProgress
+from blockfed.torch.loops.step_mask import mask_steps
+from blockfed.torch.parallel.ranks import RankGroup, find_process_group
 from blockfed.torch.parallel.rendezvous import run_single_rank, wait_for_ranks
-from blockfed.torch.parallel.sharding import run_sharded_rounds
 from blockfed.torch.stale_weights.revert_check import StaleWeightsError
-from blockfed.torch.tensors.arrays import convert_to_tensor
 from blockfed.torch.tensors.binding import TrainedArrays
 from blockfed.torch.tensors.naming import is_sharded_module
 from blockfed.torch.tensors.snapshot import select_tensors
-from blockfed.torch.tensors.statistics import find_frozen_layers, freeze_layers
+from blockfed.torch.tensors.tensor_file import copy_to_file
 
 MISMATCH_MESSAGE = (
     "the round's steps are not resumed, because it was interrupted while the parameters differed "
@@ -100,129 +80,109 @@ def join_federation(
     if round_count is not None and round_count < 0:
         raise ValueError(f"{round_count=} must not be negative")
     end_failed_run(site_directory)
-    run_rounds = functools.partial(
-        _run_rounds,
-        site_directory=site_directory,
-        round_count=round_count,
-        timeout=timeout,
-        unchecked_tensors=unchecked_tensors,
-    )
     group = find_process_group(model)
-    if is_sharded_module(model) or (group and wait_for_ranks(group, site_directory)):
-        rounds = run_sharded_rounds(model, run_rounds)
-    elif group:
-        rounds = run_single_rank(model, group, run_rounds(model))
-    else:
-        rounds = run_rounds(model)
+    is_alone = not (is_sharded_module(model) or (group and wait_for_ranks(group, site_directory)))
+    ranks = RankGroup(model, has_long_waits=True, is_alone=is_alone)
+    runner: RoundRunner[SiteProgress] = RoundRunner(model, site_directory, ranks)
+    rounds = _run_rounds(runner, site_directory, round_count, timeout, unchecked_tensors)
+    if group and is_alone:
+        rounds = run_single_rank(model, group, rounds)
     yield from advance_in_training_mode(model, rounds)
 
 
 def _run_rounds(
-    model: nn.Module,
+    runner: RoundRunner[SiteProgress],
     site_directory: str | Path,
     round_count: int | None,
     timeout: float | None,
     unchecked_tensors: Collection[str],
 ) -> Generator["TrainingRound", None, None]:
-    resources = contextlib.ExitStack()
-    with termination.watch_loop(resources.close), resources:
+    training_round: TrainingRound | None = None
+
+    def open_client() -> Client:
         client = Client(site_directory, exit_timeout=timeout)
-        resources.callback(_close_when_final, client, timeout)
-        selector = resources.enter_context(contextlib.closing(BlockSelector()))
-        session = SiteSession(model, client, selector, timeout)
-        resources.callback(session.stop_sampling)
-        session.revert_check.exclude_tensors(session.binding, unchecked_tensors)
-        resources.enter_context(session.progress_store.track_job())
-        resources.enter_context(freeze_layers(model, find_frozen_layers(session.binding)))
-        progress = RoundProgress(session)
-        resources.callback(progress.save_progress)
-        training_round: TrainingRound | None = None
+        runner.resources.callback(_close_when_final, client, timeout)
+        return client
+
+    def is_budget_spent() -> bool:
+        """Sending earlier steps costs no further budget."""
+        privacy = runner.progress.session.privacy
+        if is_spent := bool(privacy and not privacy.has_budget() and not runner.progress.saved):
+            logger.warning("the privacy budget is spent, so this site starts no further round")
+        return is_spent
+
+    with termination.watch_loop(runner.resources.close), runner.resources as resources:
+        runner.connect_to_cluster(open_client, SiteProgress, timeout, unchecked_tensors)
         resources.callback(lambda: training_round and training_round._end_after_interruption())
         for _ in itertools.count() if round_count is None else range(round_count):
-            is_spent = session.privacy is not None and not session.privacy.has_budget()
-            if not is_spent or progress.saved:  # sending earlier steps costs no further budget
-                training_round = TrainingRound(session, progress, previous=training_round)
-            if is_spent and not progress.saved:
-                logger.warning("the privacy budget is spent, so this site starts no further round")
+            if runner.ranks.run_on_owner(is_budget_spent):
                 break
-            assert training_round is not None
-            blocks = find_parameter_blocks(session.binding)
-            with mask_steps(model, blocks, training_round._get_masked_blocks):
+            # A counted update is in a version above its base, so no base is trained twice.
+            _load_version(runner, training_round.base_version if training_round else None)
+            if runner.ranks.run_on_owner(is_budget_spent):  # the merge has left no earlier steps
+                break
+            training_round = TrainingRound(runner)
+            blocks = runner.parameter_blocks
+            with mask_steps(runner.model, blocks, training_round._get_masked_blocks):
                 yield training_round
-                training_round._boundary.close()
-            session.save_private_blocks(is_submitted=False)
             training_round._end_round()
-        if training_round and training_round._base:
-            training_round._close_round()
-        progress.wait_for_outcomes()
-        version = session.fetch_version(None, timeout)
-        session.prepare_load(version)
-        progress.resume_progress(version, client.get_round_info(timeout).status)
-        session.load_version(version)
+        _load_version(runner, None)
+
+
+@termination.defer_exit()
+def _load_version(runner: RoundRunner[SiteProgress], after: int | None) -> None:
+    """Only the owner acts on a signal at once, so that no rank leaves between two collectives."""
+
+    @termination.defer_exit(False)
+    def fetch_and_load() -> None:
+        progress = runner.progress
+        progress.fetch_version(after)
+        progress.session.prepare_load(progress.base)
+        progress.start_merge()
+        progress.session.load_version(progress.base, {})
+
+    runner.load_values(fetch_and_load)
+    runner.start_round()
 
 
 class TrainingRound:
-    """One pass of the loop. When it starts, the model holds version `base_version`."""
+    """One pass of the loop. When it starts, the model holds version `base_version`.
 
-    def __init__(
-        self, session: SiteSession, progress: RoundProgress, previous: "TrainingRound | None"
-    ) -> None:
-        """A counted update is in a version above its base, so no base is trained twice."""
-        timeout = session.timeout
-        progress.wait_for_outcomes()
-        started_at = time.monotonic()
-        base = session.fetch_version(previous.base_version if previous else None, timeout)
-        self.base_version: int = base.number
-        self.frozen_blocks = session.frozen_blocks  # `submit` omits them
+    On several ranks, the arguments of the first one are used.
+    """
+
+    @termination.defer_exit()
+    def __init__(self, runner: RoundRunner[SiteProgress]) -> None:
+        self.base_version: int = runner.base_version
+        self.frozen_blocks = runner.frozen_blocks  # `submit` omits them
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
-        self._session = session
-        self._loop_progress = progress
-        self._model = session.binding.model
-        self._base: Version | None = base  # None once the round has ended
-        self._timer: UploadTimer = (
-            previous._timer
-            if previous
-            else UploadTimer(time.monotonic() - started_at, session.client.directory)
-        )
-        self._info = session.client.get_round_info(timeout)
+        self._runner, self._model, self._ranks = runner, runner.model, runner.ranks
+        self._has_submitted = self._has_ended = False  # on every rank, unlike the next four
         self._submission: Submission | None = None  # once accepted
         self._has_upload = False  # an update has entered the outbox, and was not refused
         self._has_offered_training = self._has_completed_submit = False
-        self._example_counts: dict[str, int] = previous._example_counts if previous else {}
-        self._limiter: TrainingLimiter = previous._limiter if previous else TrainingLimiter(session)
-        self._limiter.max_epochs = self._info.status.max_local_epochs
-        self._iterates = IterateCopies(session.binding.model)
-        self._limit_edits = EditLog(session.binding.model)
-        session.prepare_load(base)
-        self._resumption: Resumption = progress.resume_progress(base, self._info.status)
-        self._limiter.start_round()
-        self._resumption.restore_examples(self._limiter.examples)
-        session.load_version(base)
-        self._steps = StepTracker(session.binding.model)
-        self._saver: PrivateSaver = previous._saver if previous else PrivateSaver(session)
-        directory, paths = session.client.directory, find_private_paths(session.binding)
-        self._boundary = RoundBoundary(self._model, directory, paths, self._steps, self._saver)
-        self._modes: OptimizerModes = OptimizerModes(
-            self._model, self._boundary, previous._modes if previous else None
-        )
-        self._modes.shared_paths = find_parameter_blocks(session.binding)
-        self._modes.record_load()
-        self._exit_match: BoundaryMatch | None = None  # on several ranks, as they have agreed
-        values = HeldValues(session, self._resumption, base.tensors, self._limiter.examples)
-        self._held = HeldRestore(self._model, self._steps, self._boundary, values)
-        session.selector.start_round(session.binding)
-        self._private_steps: _PrivateStepObserver | None = _PrivateStepObserver(session)
+        self._limit_edits = EditLog(runner.model)
+        self._steps = RoundSteps(runner)
+        runner.modes.record_load()
+        self._held = HeldRestore(runner, self._steps)
+        if runner.ranks.host_copy:
+            runner.ranks.host_copy.edit_logs = [self._limit_edits, self._held.edit_log]
+        if runner.ranks.is_owner:
+            self._timer, self._info = runner.progress.timer, runner.progress.info
+            runner.progress.session.selector.start_round(runner.progress.session.binding)
         self._training_started_at = time.monotonic()
 
     @property
     def seconds_left(self) -> float:
         """The time until `submit` must be called to meet the deadline. Does not use the network."""
-        return self._timer.compute_seconds_left(self._info, self.base_version)
+        return self._ranks.run_on_owner(
+            lambda: self._timer.compute_seconds_left(self._info, self.base_version)
+        )
 
     @property
     def limited_blocks(self) -> frozenset[str]:
         """The blocks that have reached `max_local_epochs`, whose further steps are left out."""
-        return frozenset(self._limiter.limited_blocks)
+        return self._runner.limited_blocks
 
     @use_training_mode
     def resume_progress(self) -> None:
@@ -230,17 +190,18 @@ class TrainingRound:
 
         Call it after evaluating the version, and before you edit, copy or checkpoint the module.
         """
-        self._get_base()
+        self._verify_round()
         self._held.resume_progress()
 
+    @termination.defer_exit()
     def copy_progress(self) -> None:
         """Call this before a validation that swaps or merges weights.
 
         It copies the parameters to an unnamed file. Leaving the loop before the next step or
         `submit` restores them, so an interruption keeps the finished steps.
         """
-        self._get_base()
-        self._boundary.copy_progress()
+        self._verify_round()
+        self._steps.copy_progress()
 
     @termination.defer_exit()
     def finish_step(
@@ -252,16 +213,24 @@ class TrainingRound:
         for every modality, or a mapping by modality or block. After a SIGTERM that the program does
         not handle, it raises `SystemExit`.
         """
-        due_blocks = self._count_step(example_counts, example_count)
+        runner = self._runner
+
+        def count_step() -> dict[str, str] | None:
+            step_counts = convert_step_examples(example_count, example_counts)
+            runner.progress.limiter.count_step(example_counts, step_counts)
+            return runner.progress.find_due_blocks() or None  # None takes a single collective
+
+        self._verify_round()
+        due_blocks = self._ranks.run_on_owner(count_step)
+        self._steps.stepped_paths.clear()
         self._limit_edits.record_step()
         if due_blocks:
-            with self._modes.enter_load_modes():
+            with runner.modes.enter_load_modes(self._ranks):
                 self._held.restore_blocks(due_blocks)  # a scaler may have skipped every step
-                paths = self._limiter.limit_blocks(due_blocks)
-                self._limit_edits.watch_parameters(paths)
-                self._iterates.save_iterates(paths)
-        self._boundary.finish_step()
+                self._limit_edits.watch_parameters(runner.limit_blocks(due_blocks))
+        self._steps.finish_step()
 
+    @termination.defer_exit()
     @use_training_mode
     def submit(
         self,
@@ -276,106 +245,166 @@ class TrainingRound:
         and declares the block whatever changed it. Returns None, and logs the reason, if no block
         trained or the update was refused. After `AmbiguousTrainingError`, call it again.
 
-        `step_count` replaces the observed number of optimizer steps in this round.
+        `step_count` replaces the observed number of optimizer steps in this round. Ranks other
+        than the first always return None.
         """
+        ranks = self._ranks
+
+        # Only the owner acts on a signal at once. A rank that left between two collectives could
+        # not contribute its shards to the saved progress.
+        @termination.defer_exit(False)
+        def submit_update() -> dict[str, int]:
+            self._submit_update(example_counts, metrics or {}, step_count)
+            return self.declared_counts
+
+        self._verify_round()
         try:
-            with self._modes.enter_load_modes():
-                return self._submit_update(example_counts, metrics, step_count)
+            with self._runner.modes.enter_load_modes(ranks):
+                ranks.gather_state()
+                ranks.run_on_owner(lambda: self._validate_submit(step_count))
+                self._runner.restore_limited_blocks()
+                self._held.restore_blocks()
+                self.declared_counts = ranks.run_and_broadcast(submit_update)
         finally:
-            self._boundary.record_submit()
+            self._steps.record_submit()
+        self._has_submitted = True
+        return self._submission
 
     def report_evaluation(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
     ) -> None:
         """Report `metrics` of the loaded version, measured before training it. Logs a refusal."""
-        session, values = self._session, convert_metrics(metrics)
-        session.report_evaluation(self._get_base(), values, example_count, session.timeout)
+
+        def send_report() -> None:
+            session, values = self._runner.progress.session, convert_metrics(metrics)
+            base = self._runner.progress.base
+            session.report_evaluation(base, values, example_count, session.timeout)
+
+        self._verify_round()
+        self._ranks.run_on_owner(send_report)
+
+    def _verify_round(self) -> None:
+        if self._has_ended:
+            raise BlockfedError(
+                f"the round with base_version={self.base_version} has ended; "
+                "use it in the body of the join_federation loop"
+            )
+
+    def _get_masked_blocks(self) -> frozenset[str]:
+        """A rank that skipped steps alone would diverge from the others."""
+        is_training = not (self._has_submitted or self._held.is_ignoring_steps)
+        return self.limited_blocks if is_training else frozenset()
+
+    @termination.defer_exit()
+    def _end_round(self) -> None:
+        runner, ranks = self._runner, self._ranks
+        self._steps.close()
+        runner.boundary.discard_state()
+        is_unsaved = ranks.run_on_owner(self._has_unsaved_training)
+        with runner.modes.enter_load_modes(ranks) if is_unsaved else contextlib.nullcontext():
+            ranks.gather_state()
+            ranks.run_on_owner(lambda: runner.progress.session.save_private_blocks(False))
+            try:
+                ranks.run_on_owner(self._save_training)
+            finally:
+                self._close_round()
+
+    @termination.defer_exit()
+    @use_training_mode
+    def _end_after_interruption(self) -> None:
+        """After `break`, an exception or a signal. It does not raise over another error."""
+        if sys.is_finalizing():
+            return
+        runner = self._runner
+        if self._has_ended:
+            if self._ranks.is_owner:
+                runner.progress.session.save_after_interruption()
+            return
+        with contextlib.ExitStack() as stack:
+            stack.callback(self._close_round)
+            match, step_count = self._steps.restore_at_exit(), self._steps.step_count
+            is_whole, mode_error = runner.gather_after_interruption(
+                match, None if self._has_submitted else stack, step_count=step_count
+            )
+            if self._ranks.is_owner:
+                runner.progress.session.save_after_interruption()
+                with log_save_errors("the round's training was not saved"):
+                    self._save_interrupted_training(is_whole, mode_error)
+                runner.progress.save_at_exit()  # while the module is in the modes of its load
+
+    def _close_round(self) -> None:
+        self._has_ended, self._submission = True, None
+        self._steps.close()
+        self._runner.modes.close()
+        self._held.close()
+        if self._ranks.is_owner:
+            del self._runner.progress.base  # before the next version is fetched
+
+    # The remaining methods run on the rank that owns the client.
+
+    def _validate_submit(self, step_count: int | None) -> None:
+        progress = self._runner.progress
+        if self._submission:
+            raise BlockfedError(f"this site has already submitted from version {self.base_version}")
+        if progress.session.privacy and step_count is not None:
+            raise PolicyError("with differential privacy, submit counts the steps; omit step_count")
+        validate_step_count(step_count)
+        progress.limiter.release_edited_blocks(self._limit_edits, self._steps.stepped_paths)
 
     def _submit_update(
         self,
         example_counts: Mapping[str, int],
-        metrics: Mapping[str, SupportsFloat] | None,
+        metrics: Mapping[str, SupportsFloat],
         step_count: int | None,
-    ) -> Submission | None:
-        session, base, started_at = self._session, self._get_base(), time.monotonic()
-        if self._submission:
-            raise BlockfedError(f"this site has already submitted from version {base.number}")
-        if session.privacy and step_count is not None:
-            raise PolicyError("with differential privacy, submit counts the steps; omit step_count")
-        step_count = self._steps.step_count if step_count is None else step_count
-        step_count = validate_step_count(step_count) or 0
+    ) -> None:
+        progress, started_at = self._runner.progress, time.monotonic()
+        session, record, examples = progress.session, progress.record, progress.limiter.examples
+        step_count = self._steps.step_count if step_count is None else int(step_count)
         session.client.record_training(started_at - self._training_started_at)
         self._training_started_at = started_at
-        self._iterates.restore_iterates(self._restore_limited_blocks())
-        self._held.restore_locally()
-        resumption, examples = self._resumption, self._limiter.examples
+        total_step_count = record.total_step_count + step_count
         update = session.prepare_update(
-            base,
-            example_counts,
-            metrics or {},
-            step_count + resumption.step_count,
-            resumption.blocks,
+            progress.base, example_counts, metrics, total_step_count, record.blocks
         )
         self.declared_counts = update.selection.example_counts
-        self._example_counts = dict(example_counts)
+        progress.limiter.example_counts = dict(example_counts)
         if examples.step_counts or (not step_count and any(examples.counts.values())):
             trained_counts = examples.compute_trained_counts(example_counts, self.declared_counts)
             update = replace(update, trained_counts=trained_counts)
         else:
-            self._limiter.warn_without_examples()
+            progress.limiter.warn_without_examples()
         if not self.declared_counts:
             self._has_offered_training = self._has_completed_submit = True
-            return None
-        omitted = resumption.build_omitted_progress(resumption.blocks - update.parameter_blocks)
-        submission = None
-        with log_refusal(base.number):
+            return
+        omitted, submission = progress.build_omitted_progress(update.parameter_blocks), None
+        with log_refusal(self.base_version):
             submission = self._write_update(update, omitted)
             submission.wait_until_accepted(session.timeout)
-            self._timer.record_upload(
-                time.monotonic() - started_at, self._info, submission.size_ratios
-            )
+            upload_seconds = time.monotonic() - started_at
+            self._timer.record_upload(upload_seconds, self._info, submission.size_ratios)
             self._submission, self._has_completed_submit = submission, True
-            return submission
+            return
         if submission:  # otherwise it was never sent, and the earlier progress remains valid
-            self._has_upload = False
-            log_drop(resumption.blocks & update.parameter_blocks, "the update was refused")
-            self._loop_progress.record_refusal(omitted)
+            log_drop(record.blocks & update.parameter_blocks, REFUSAL_REASON)
+            self._has_upload, progress.saved, session.pending_submissions = False, omitted, []
         self._has_offered_training = True
-        return None
-
-    def _count_step(
-        self, example_counts: Mapping[str, int], example_count: StepExamples
-    ) -> dict[str, str]:
-        base = self._get_base()
-        step_counts = convert_step_examples(example_count, example_counts)
-        self._limiter.count_step(example_counts, step_counts)
-        self._steps.stepped_paths.clear()
-        self._example_counts = dict(example_counts)
-        return self._limiter.find_due_blocks(self._resumption.kept_blocks.count_held_rounds(base))
-
-    def _get_masked_blocks(self) -> frozenset[str]:
-        """A rank that skipped steps alone would diverge from the others."""
-        is_training = not (self._has_offered_training or self._held.is_ignoring_steps)
-        return self.limited_blocks if is_training else frozenset()
-
-    def _restore_limited_blocks(self) -> set[str]:
-        self._limiter.release_edited_blocks(self._limit_edits, self._steps.stepped_paths)
-        return self._limiter.restore_blocks()
 
     def _write_update(self, update: Update, omitted: SavedProgress | None) -> Submission:
         """Return once the update is in the outbox, and the loop has a copy of its values."""
-        session, base = self._session, self._get_base()
-        arrays = TrainedArrays(session.binding, self.declared_counts, base.tensors)
-        offer = self._resumption.kept_blocks.build_offer(update)
-        values = select_tensors(session.binding, offer.blocks, TensorKind.PARAMETER)
-        offered = offer.build_progress(base.id, values, self._limiter.examples.list_block_counts())
+        progress, session = self._runner.progress, self._runner.progress.session
+        arrays = TrainedArrays(session.binding, self.declared_counts, progress.base.tensors)
+        record = self._describe_training(update.parameter_blocks, update.step_count)
+        record = record.record_offer(progress.base)
         with termination.defer_exit():
-            write = OutboxWrite(session, update, arrays, offered, omitted)
+            write = OutboxWrite(session, update, arrays, self._read_module(record), omitted)
             submission = write.wait_until_done(session.timeout, lambda: termination.is_interrupted)
             if submission:
                 self._has_offered_training = self._has_upload = True
                 self._held.close()
-                self._loop_progress.record_offer(submission, offered, omitted)
+                record = record.replace(update_id=submission.update_id)
+                offered = self._read_module(record, is_copied=True)
+                progress.saved = add_omitted_blocks(offered, omitted, session.binding.schema)
+                session.pending_submissions = [submission]
         try:
             return write.result.result()
         except UpdateCancelledError as error:
@@ -383,134 +412,82 @@ class TrainingRound:
         finally:
             del write.result  # its error's traceback would keep the module in a reference cycle
 
-    def _end_round(self) -> None:
+    def _describe_training(self, blocks: set[str], total_step_count: int) -> ProgressRecord:
+        progress = self._runner.progress
+        examples = progress.limiter.examples.list_block_counts()
+        return progress.record.record_unsent_training(blocks, examples, total_step_count)
+
+    def _read_module(self, record: ProgressRecord, is_copied: bool = False) -> SavedProgress | None:
+        """`is_copied` is for values that must outlast the program's next edit, or the next load."""
+        progress = self._runner.progress
+        values = select_tensors(progress.session.binding, record.blocks, TensorKind.PARAMETER)
+        if is_copied:
+            values = copy_to_file(values, progress.session.client.directory)
+        return progress.build_progress(record, values)
+
+    def _has_unsaved_training(self) -> bool:
+        if self._runner.progress.session.privacy:
+            return not self._has_offered_training
+        return not (self._has_completed_submit or self._has_upload)
+
+    def _save_training(self) -> None:
+        session = self._runner.progress.session
+        if not self._has_unsaved_training():
+            return
         try:
-            if self._session.privacy:  # `blockfed submit` refuses every file under a budget
-                if not self._has_offered_training:
-                    self._keep_interrupted_training(self._get_base())
-                    self._loop_progress.copy_progress()
-            elif not (self._has_completed_submit or self._has_upload):
-                self._session.revert_check.verify(self._session.binding)  # a file cannot show that
+            if session.privacy:  # `blockfed submit` refuses every file under a budget
+                self._keep_training(is_copied=True)
+            else:
+                session.revert_check.verify(session.binding)  # a file cannot show that
                 self._save_unsubmitted_training(self._held.restored_blocks)
         except StaleWeightsError as error:
             logger.warning("the round's training is dropped: %s", error)
-        finally:
-            self._close_round()
 
-    def _close_round(self) -> None:
-        self._base = self._private_steps = self._submission = None
-        self._steps.close()
-        self._modes.close()
-        self._boundary.close()
-        self._held.close()
-        self._loop_progress.release_version()
-        del self._resumption
+    def _save_interrupted_training(self, is_whole: bool, mode_error: str | None) -> None:
+        progress, is_unsent = self._runner.progress, not self._has_offered_training
+        if not self._has_upload:
+            with save_on_mismatch(progress, self._held.restored_blocks, self._steps.step_count):
+                progress.session.bind_module()
+        if is_unsent and not is_whole:
+            logger.warning("%s", mode_error or MISMATCH_MESSAGE)
+        if is_unsent and is_whole and termination.is_interrupted:
+            self._keep_training(is_copied=False)
+        elif is_whole or not progress.session.privacy:
+            self._save_training()
 
-    @termination.defer_exit()
-    def _end_after_interruption(self) -> None:
-        """After `break`, an exception or a signal. It does not raise over another error."""
-        if sys.is_finalizing():
-            return
-        match = self._exit_match or self._boundary.restore_at_exit()
-        if not match.is_private:
-            self._session.save_unverified_private_blocks()
-        self._session.save_after_interruption()
-        if self._base is None:
-            return
-        try:
-            if not self._has_upload:
-                self._bind_module(self._base)
-            is_unsent = not self._has_offered_training
-            if is_unsent and not match.is_whole:
-                logger.warning(MISMATCH_MESSAGE)
-            if is_unsent and match.is_whole and termination.is_interrupted:
-                self._keep_interrupted_training(self._base)
-            elif match.is_whole or not self._session.privacy:
-                self._end_round()
-        except SAVE_ERRORS as error:
-            logger.error("the round's training was not saved: %s", error)
-        finally:
-            if self._base:
-                self._close_round()
-
-    def _bind_module(self, base: Version) -> None:
-        blocks, max_staleness = self._held.restored_blocks, self._info.status.max_staleness
-        with save_on_mismatch(self._session, base, blocks, self._steps.step_count, max_staleness):
-            self._session.bind_module()
-
-    def _keep_interrupted_training(self, base: Version) -> None:
-        """Leave the blocks that `submit` would have declared to the site's next job."""
-        with self._modes.enter_load_modes() as is_converted:
-            self._record_interrupted_training(base)
-            if is_converted:
-                self._loop_progress.copy_progress()
-
-    def _record_interrupted_training(self, base: Version) -> None:
-        session, resumption = self._session, self._resumption
-        if not find_changed_blocks(session.binding, base):
+    def _keep_training(self, is_copied: bool) -> None:
+        """Leave the blocks that `submit` would have declared to the next round or job."""
+        progress = self._runner.progress
+        session, limiter = progress.session, progress.limiter
+        if not find_changed_blocks(session.binding, progress.base):
             return
         if session.privacy:
             session.privacy.guard.verify_tensors()
-        self._restore_limited_blocks()
+        limiter.release_edited_blocks(self._limit_edits, self._steps.stepped_paths)
+        limiter.restore_blocks()
         self._held.restore_locally()
         session.revert_check.verify(session.binding)
+        schema, record = session.binding.schema, progress.record
         counts = dict.fromkeys(session.trainable_blocks, 1)
-        if self._example_counts:
-            counts = session.compute_block_counts(self._example_counts)
-        explicit_blocks = list_explicit_blocks(session.binding.schema, self._example_counts)
+        if limiter.example_counts:
+            counts = session.compute_block_counts(limiter.example_counts)
         blocks, ambiguous_blocks = session.select_trained_blocks(
-            lambda name: convert_to_tensor(base.tensors[name]),
+            progress.read_base,
             counts,
-            explicit_blocks | resumption.blocks,
+            list_explicit_blocks(schema, limiter.example_counts) | record.blocks,
         )
-        omitted = resumption.build_omitted_progress(resumption.blocks - blocks)
-        kept = replace(resumption.kept_blocks)
-        kept.discard_blocks(resumption.blocks - blocks)
-        progress = kept.build_unsent_progress(
-            base.id,
-            base.tensors,
-            schema := session.binding.schema,
-            select_tensors(session.binding, blocks, TensorKind.PARAMETER),
-            self._limiter.examples.list_block_counts(),
-            resumption.step_count + self._steps.step_count,
-        )
-        if progress.has_nan_values:
+        record = self._describe_training(blocks, record.total_step_count + self._steps.step_count)
+        if (unsent := self._read_module(record, is_copied)) and unsent.has_nan_values:
             logger.warning("the round's training is dropped: it has NaN values")
             return
-        self._loop_progress.replace_progress(add_omitted_blocks(progress, omitted, schema))
+        progress.saved = add_omitted_blocks(unsent, progress.build_omitted_progress(blocks), schema)
         if ambiguous_blocks:
             self._save_unsubmitted_training(session.binding.shared_blocks - ambiguous_blocks)
 
     def _save_unsubmitted_training(self, omitted_blocks: Collection[str]) -> None:
-        with self._modes.enter_load_modes():
-            save_unsubmitted_training(
-                self._session.binding,
-                self._get_base(),
-                self._session.client.directory,
-                omitted_blocks,
-                self._steps.step_count,
-                self._info.status.max_staleness,
-            )
-
-    def _get_base(self) -> Version:
-        if self._base is None:
-            raise BlockfedError(
-                f"the round with base_version={self.base_version} has ended; "
-                "use it in the body of the join_federation loop"
-            )
-        return self._base
-
-
-class _PrivateStepObserver:
-    """Records the private blocks after each optimizer step, for as long as it exists."""
-
-    def __init__(self, session: SiteSession) -> None:
-        self._session, self._thread_id = session, threading.get_ident()
-        observe_steps(self)
-
-    def record_step(self, optimizer: object) -> None:
-        if threading.get_ident() == self._thread_id and not is_capturing_graph():
-            self._session.record_private_step()
+        progress, binding = self._runner.progress, self._runner.progress.session.binding
+        with self._runner.modes.enter_load_modes():
+            save_unsubmitted_training(progress, binding, omitted_blocks, self._steps.step_count)
 
 
 def _close_when_final(client: Client, timeout: float | None) -> None:

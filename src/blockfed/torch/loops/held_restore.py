@@ -11,7 +11,7 @@ from typing import TypeVar
 from weakref import WeakSet
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
 from torch.autograd.grad_mode import _unsafe_preserve_version_counter
 from torch.optim.optimizer import Optimizer
 
@@ -23,20 +23,17 @@ from blockfed.torch.boundaries.boundary import Boundary
 from blockfed.torch.boundaries.termination import termination
 from blockfed.torch.declarations.gradients import is_capturing_graph
 from blockfed.torch.loops.edit_check import EditLog
-from blockfed.torch.loops.examples import ExampleCounter
-from blockfed.torch.loops.held_blocks import log_drop
+from blockfed.torch.loops.progress import log_drop
 from blockfed.torch.loops.reload_check import ReloadCheck
-from blockfed.torch.loops.resume import Resumption
-from blockfed.torch.loops.session import SiteSession
+from blockfed.torch.loops.round_runner import RoundRunner
+from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.optim.distance_estimate import DistanceCorrection
 from blockfed.torch.optim.optimizers import find_iterate
 from blockfed.torch.optim.step_tracker import StepTracker
 from blockfed.torch.optim.steps import observe_step_starts, observe_steps
 from blockfed.torch.optim.weight_copies import copy_tensors
 from blockfed.torch.parallel.host_copy import get_trained_tensor
-from blockfed.torch.parallel.ranks import RankGroup
-from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor, get_local_values
-from blockfed.torch.tensors.binding import Arrays
+from blockfed.torch.tensors.arrays import convert_to_array, get_local_values
 from blockfed.torch.tensors.naming import is_sharded_tensor
 from blockfed.torch.tensors.snapshot import add_change, select_tensors
 
@@ -46,16 +43,14 @@ Result = TypeVar("Result")
 
 
 class HeldValues:
-    """The blocks of `resumption`, on the rank with the client. Create it after loading `base`."""
+    """The blocks of `progress`, on the rank with the client. Create it after loading the base."""
 
-    def __init__(
-        self, session: SiteSession, resumption: Resumption, base: Arrays, examples: ExampleCounter
-    ) -> None:
-        self._session, self._resumption, self._examples = session, resumption, examples
-        binding, values = session.binding, resumption.compute_values()
-        self._tensors = select_tensors(binding, resumption.blocks, TensorKind.PARAMETER)
+    def __init__(self, progress: SiteProgress) -> None:
+        self._progress, self._session = progress, progress.session
+        binding, values = self._session.binding, progress.compute_values(self.list_blocks())
+        self._tensors = select_tensors(binding, self.list_blocks(), TensorKind.PARAMETER)
         self._blocks = {name: binding.schema.tensors[name].block for name in self._tensors}
-        self._base = {name: convert_to_tensor(base[name]) for name in self._tensors}
+        self._base = {name: progress.read_base(name) for name in self._tensors}
         self._values = {
             name: values[name]
             for name, live in self._tensors.items()
@@ -74,7 +69,7 @@ class HeldValues:
         return set(self._switched_paths.values())
 
     def list_blocks(self) -> set[str]:
-        return set(self._resumption.blocks)
+        return self._progress.record.blocks
 
     def verify_blocks(self, blocks: set[str], log: EditLog, precedes_training: bool) -> None:
         """Raise if their first write would erase an edit. `log` watches `list_switched_paths`.
@@ -108,7 +103,7 @@ class HeldValues:
 
     def record_write(self, blocks: set[str]) -> None:
         """Call it once the written values have reached the shards."""
-        self._session.revert_check.record_progress(blocks & self._resumption.blocks)
+        self._session.revert_check.record_progress(blocks & self.list_blocks())
 
     def _bind_tensors(self) -> None:
         """The program may have replaced a parameter since the load, or renamed it by pruning."""
@@ -138,26 +133,19 @@ class HeldValues:
     def _discard_blocks(self, blocks: set[str]) -> None:
         self._tensors = {k: v for k, v in self._tensors.items() if self._blocks[k] not in blocks}
         self._values = {k: v for k, v in self._values.items() if k in self._tensors}
-        for block in blocks:
-            self._examples.counts.pop(block, None)
-        self._resumption.discard_blocks(blocks)
+        self._progress.select_blocks(self.list_blocks() - blocks)
 
 
 class HeldRestore:
-    """Decides when `values` are written. With `ranks`, each rank has one, and makes each call."""
+    """Decides when the held values are written. Each rank has one, and makes each call."""
 
-    def __init__(
-        self,
-        model: nn.Module,
-        tracker: StepTracker,
-        boundary: Boundary,
-        values: HeldValues | None,
-        ranks: RankGroup | None = None,
-    ) -> None:
-        self.values = values  # None on the other ranks, and after `close`
+    def __init__(self, runner: RoundRunner[SiteProgress], tracker: StepTracker) -> None:
+        model, ranks = runner.model, runner.ranks
+        self._values = HeldValues(runner.progress) if ranks.is_owner else None  # until `close`
         self.restored_blocks: set[str] = set()
         self.is_ignoring_steps = False  # other replicas would not get the values
-        self._model, self._tracker, self._boundary, self._ranks = model, tracker, boundary, ranks
+        self._model, self._tracker, self._boundary = model, tracker, runner.boundary
+        self._ranks = ranks if ranks.has_peers or ranks.host_copy else None
         self._pending_blocks = self._run_on_owner(HeldValues.list_blocks)
         self.edit_log = EditLog(model)
         self.edit_log.watch_parameters(self._run_on_owner(HeldValues.list_switched_paths))
@@ -214,7 +202,7 @@ class HeldRestore:
 
     def close(self) -> None:
         """Write and check nothing further, and free the round's base."""
-        self.values, self._pending_blocks, self.restored_blocks = None, set(), set()
+        self._values, self._pending_blocks, self.restored_blocks = None, set(), set()
         self._reloads = ReloadCheck(self._model)
 
     def _verify_reloads(self) -> None:
@@ -240,7 +228,7 @@ class HeldRestore:
         self._run_on_owner(lambda x: x.verify_blocks(new_blocks, self.edit_log, precedes_training))
         if paths := self._run_on_owner(lambda x: set(x.select_base_values(blocks))):
             tensors = {path: x for path, x in self._model.named_parameters() if path in paths}
-            starts = self.values.select_base_values(blocks) if self.values else {}
+            starts = self._values.select_base_values(blocks) if self._values else {}
             for path, tensor in tensors.items():
                 if is_sharded_tensor(tensor):
                     starts[path] = get_local_values(tensor).to("cpu", copy=True)
@@ -257,8 +245,8 @@ class HeldRestore:
 
     def _run_on_owner(self, function: Callable[[HeldValues], Result]) -> Result:
         def call_function() -> Result:
-            assert self.values is not None
-            return function(self.values)
+            assert self._values is not None
+            return function(self._values)
 
         return self._ranks.run_on_owner(call_function) if self._ranks else call_function()
 

@@ -14,7 +14,7 @@ from torch import Tensor, nn
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
-from blockfed.model.schema import TensorKind, format_names
+from blockfed.model.schema import format_names
 from blockfed.site.updates.counts import add_modality_counts, list_explicit_blocks
 from blockfed.torch.loops.edit_check import EditLog
 from blockfed.torch.loops.examples import Counts, ExampleCounter
@@ -23,7 +23,7 @@ from blockfed.torch.optim.optimizers import find_iterate
 from blockfed.torch.optim.weight_copies import copy_tensors
 from blockfed.torch.privacy.dp_guard import allow_changes
 from blockfed.torch.tensors.arrays import get_local_values
-from blockfed.torch.tensors.snapshot import Snapshot, select_tensors
+from blockfed.torch.tensors.snapshot import TRAINED_KINDS, Snapshot, select_tensors
 from blockfed.torch.tensors.tensor_file import TensorFile
 
 logger = logging.getLogger(__name__)
@@ -176,8 +176,7 @@ class TrainingLimiter:
         return {path for path, parameter in model.named_parameters() if id(parameter) in ids}
 
     def _select_tensors(self, blocks: Collection[str]) -> dict[str, Tensor]:
-        kinds = (TensorKind.PARAMETER, TensorKind.BUFFER)
-        return select_tensors(self._session.binding, blocks, *kinds)
+        return select_tensors(self._session.binding, blocks, *TRAINED_KINDS)
 
     def _compute_epochs(self, block: BlockConfig) -> float:
         """An epoch is a pass over the modality that gives `block` its weight."""

@@ -9,8 +9,7 @@ from concurrent.futures import wait
 from blockfed.site.client import Submission
 from blockfed.torch.boundaries.termination import termination
 from blockfed.torch.loops.background import run_in_background
-from blockfed.torch.loops.held_blocks import add_omitted_blocks
-from blockfed.torch.loops.progress import SavedProgress
+from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks
 from blockfed.torch.loops.session import SiteSession, Update
 from blockfed.torch.tensors.binding import Arrays
 
@@ -32,7 +31,7 @@ class OutboxWrite:
         session: SiteSession,
         update: Update,
         arrays: Arrays,
-        offered: SavedProgress,
+        offered: SavedProgress | None,
         omitted: SavedProgress | None,
     ) -> None:
         self._session = session
@@ -56,7 +55,11 @@ class OutboxWrite:
         return None if self.result.exception() else self.result.result()
 
     def _write_update(
-        self, update: Update, arrays: Arrays, offered: SavedProgress, omitted: SavedProgress | None
+        self,
+        update: Update,
+        arrays: Arrays,
+        offered: SavedProgress | None,
+        omitted: SavedProgress | None,
     ) -> Submission:
         session, store = self._session, self._session.progress_store
         # After SIGKILL, the next job would resume trained blocks even if the update has counted.

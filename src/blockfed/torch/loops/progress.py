@@ -8,20 +8,18 @@ import os
 import uuid
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
-from typing import BinaryIO, Literal, NamedTuple
+from typing import BinaryIO, NamedTuple
 
-from pydantic import Field
 from safetensors import SafetensorError
 from safetensors.torch import load_file
 from torch import Tensor
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.manifest import VersionId
-from blockfed.model.record import Record
-from blockfed.model.schema import Schema, TensorHeader
+from blockfed.model.schema import Schema, TensorHeader, TensorKind, format_names
 from blockfed.storage.files import sync_directory
 from blockfed.storage.model_file import ModelFile, write_safetensors
 from blockfed.storage.temporary_directory import create_temporary_directory
+from blockfed.torch.loops.round_state import KeptBlock, ProgressRecord
 from blockfed.torch.tensors.arrays import convert_to_array, get_dtype_name
 
 PROGRESS_FILE_NAME = "progress.safetensors"
@@ -32,35 +30,10 @@ PREFIXES = ("module/", "snapshot/")
 logger = logging.getLogger(__name__)
 
 
-class KeptBlock(Record):
-    first_base: int  # the version where its progress began
-    revision: int  # that its progress applies to
-    # Release 0.3.0 refuses further fields in the record, so these are under `BLOCKS_KEY`.
-    parameter_digest: str | None = Field(default=None, exclude=True)  # replaces `revision`
-    is_omitted: bool = Field(default=False, exclude=True)  # from the record's update
-
-
-class ProgressRecord(Record):
-    format_version: Literal[1] = 1
-    base: VersionId
-    update_id: str | None = None  # of the update that offers `kept_blocks`
-    kept_blocks: dict[str, KeptBlock] = {}  # their values remain unless that update counts
-    kept_step_count: int = 0
-    trained_blocks: frozenset[str] = frozenset()  # after the snapshot; no update has that change
-    step_count: int = 0  # after the snapshot
-    # The examples before and after the snapshot, by block and key.
-    kept_examples: dict[str, dict[str, int]] = {}
-    trained_examples: dict[str, dict[str, int]] = {}
-
-
 class SavedProgress(NamedTuple):
     record: ProgressRecord
     values: dict[str, Tensor]  # the module's, of the kept and the trained blocks
     snapshot: dict[str, Tensor]  # the parameters of the trained blocks
-
-    @property
-    def blocks(self) -> set[str]:
-        return {*self.record.kept_blocks, *self.record.trained_blocks}
 
     @property
     def has_nan_values(self) -> bool:
@@ -145,7 +118,7 @@ class ProgressStore:
             self.path.unlink()
             sync_directory(self.path.parent)
             self.release_progress()
-        elif self.has_trained_blocks or not self._record.kept_blocks.keys() <= remainder.blocks:
+        elif self.has_trained_blocks or not self._record.blocks <= remainder.record.blocks:
             self.save_progress(remainder)
 
     def unlock_progress(self) -> None:
@@ -209,22 +182,47 @@ def list_progress_files(directory: Path) -> list[Path]:
     return sorted(write_times, key=write_times.__getitem__)
 
 
-def select_blocks(
-    progress: SavedProgress, blocks: Collection[str], schema: Schema
+def attach_values(
+    record: ProgressRecord,
+    schema: Schema,
+    values: Mapping[str, Tensor],
+    read_snapshot: Callable[[str], Tensor],
 ) -> SavedProgress | None:
-    """Return the part of `progress` that belongs to `blocks`, if any."""
-    record, *groups = progress
-    if not (blocks := progress.blocks.intersection(blocks)):
-        return None
-    names = {name for name, tensor in schema.tensors.items() if tensor.block in blocks}
-    values, snapshot = ({name: group[name] for name in names & group.keys()} for group in groups)
+    """Return `record` with those of `values` that belong to its blocks, if it has any."""
+    progress, blocks = SavedProgress(record, {}, {}), record.blocks
+    for name, tensor in schema.tensors.items():
+        if tensor.block in blocks and name in values:
+            progress.values[name] = values[name]
+            if tensor.block in record.trained_blocks and tensor.kind is TensorKind.PARAMETER:
+                progress.snapshot[name] = read_snapshot(name)
+    return progress if blocks else None
+
+
+def add_omitted_blocks(
+    progress: SavedProgress | None, omitted: SavedProgress | None, schema: Schema
+) -> SavedProgress | None:
+    """Add the earlier progress of blocks that the job's last update did not declare."""
+    if not (progress and progress.record.blocks):
+        return omitted
+    if not omitted:
+        return progress
+    record, values, snapshot = progress
+    blocks = omitted.record.blocks
+    log_drop(blocks & record.blocks, "the job has trained them from the version again")
+    addition = omitted.record.select_blocks(blocks - record.blocks)
     record = record.replace(
-        kept_blocks={k: v for k, v in record.kept_blocks.items() if k in blocks},
-        trained_blocks=record.trained_blocks & blocks,
-        kept_examples={k: v for k, v in record.kept_examples.items() if k in blocks},
-        trained_examples={k: v for k, v in record.trained_examples.items() if k in blocks},
+        kept_blocks=record.kept_blocks | addition.kept_blocks,
+        kept_step_count=max(record.kept_step_count, addition.kept_step_count),
+        kept_examples=record.kept_examples | addition.kept_examples,
     )
-    return SavedProgress(record, values, snapshot)
+    added = {k: x for k, x in omitted.values.items() if schema.tensors[k].block in addition.blocks}
+    return SavedProgress(record, values | added, snapshot)
+
+
+def log_drop(blocks: Collection[str], reason: str) -> None:
+    if blocks:
+        message = "the uncounted training of blocks %s is dropped: %s"
+        logger.warning(message, format_names(blocks), reason)
 
 
 def write_tensors(path: Path, tensors: Mapping[str, Tensor], metadata: Mapping[str, str]) -> None:

@@ -37,13 +37,11 @@ from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.parallel.ranks import find_process_group, validate_process_group
 from blockfed.torch.privacy.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.stale_weights.revert_check import RevertCheck
-from blockfed.torch.tensors.arrays import convert_to_tensor
+from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.tensors.binding import Arrays, ModelBinding, ModelMismatchError
 from blockfed.torch.tensors.lookup_tables import find_shared_tables
 from blockfed.torch.tensors.quantized import UnchangedArrays
 from blockfed.torch.tensors.storage import PrivateStore
-
-SAVE_ERRORS = (BlockfedError, OSError, RuntimeError, SafetensorError)
 
 CHANGED_BUFFER_WARNINGS = {  # by the buffers' kind in the schema
     TensorKind.CONSTANT: (
@@ -114,7 +112,7 @@ class SiteSession:
         self._had_process_group = find_process_group(model) is not None
         self.timeout = timeout
         self.selector = selector
-        self.resumed_submissions = client.pending_submissions
+        self.pending_submissions = list(client.pending_submissions)  # until a loop awaits them
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding, self._modalities = ModelBinding(model, schema, modalities), modalities
         quantized_blocks = {schema.tensors[name].block for name in self.binding.quantized_tensors}
@@ -155,7 +153,7 @@ class SiteSession:
     def save_interim_private_blocks(self) -> None:
         """Call it at a boundary. It loads nothing, and logs an error instead of raising it."""
         model = self.binding.model
-        try:
+        with log_save_errors("the private blocks were not saved"):
             tensors = self._find_private_tensors()
             ids = set(map(id, tensors.values()))
             layers = [x for x in model.modules() if ids.intersection(map(id, x.parameters(False)))]
@@ -164,8 +162,6 @@ class SiteSession:
             with check, enter_training_mode(nn.ModuleList(layers)):
                 if self._private_store.save_interim_tensors(tensors):
                     self._private_history.record_save(tensors.values())
-        except SAVE_ERRORS as error:
-            logger.error("the private blocks were not saved: %s", error)
 
     def bind_module(self) -> None:
         """The program may have replaced tensors, as a move to another device replaces buffers."""
@@ -195,23 +191,19 @@ class SiteSession:
         if sys.is_finalizing() or self._has_left_boundary:
             return
         self._has_left_boundary = True
-        try:
+        with log_save_errors("the private blocks were not saved"):
             self._verify_privacy()
             self._private_store.save_unverified_tensors(self._find_private_tensors())
-        except SAVE_ERRORS as error:
-            logger.error("the private blocks were not saved: %s", error)
 
     def save_after_interruption(self) -> None:
         """Save the private blocks without the client, and without raising over another error."""
         if sys.is_finalizing() or self._has_left_boundary:
             return
-        try:
+        with log_save_errors("the private blocks were not saved"):
             tensors = self._find_private_tensors()
             self._save_private_tensors(tensors, is_submitted=False)
             if not self.privacy:  # steps outside the loop may lack the noise
                 self._private_history.observe_later_steps(tensors.values())
-        except SAVE_ERRORS as error:
-            logger.error("the private blocks were not saved: %s", error)
 
     def save_progress(self, progress: SavedProgress | None) -> None:
         """Leave `progress` to the site's next job."""
@@ -267,13 +259,11 @@ class SiteSession:
         del version  # the site lost a modality during the fetch
         return client.fetch_version(timeout=timeout)
 
-    def load_version(self, version: Version, progress: Arrays | None = None) -> None:
+    def load_version(self, version: Version, progress: Mapping[str, Tensor]) -> None:
         """Load `version` into the module, except for the tensors that `progress` replaces."""
         with self.revert_check.record_load(self.binding, version):
-            self.binding.load_version({**version.tensors, **(progress or {})})
-
-    def stop_sampling(self) -> None:
-        self.revert_check.close()
+            arrays = {name: convert_to_array(value) for name, value in progress.items()}
+            self.binding.load_version(version.tensors | arrays)
 
     def compute_block_counts(self, example_counts: Mapping[str, int]) -> dict[str, int]:
         """Return the example count of each block that may train."""
@@ -446,6 +436,15 @@ def log_refusal(base_version: int) -> Iterator[None]:
         WithdrawnUpdateError,
     ) as error:
         logger.warning("the update from version %d was dropped: %s", base_version, error)
+
+
+@contextlib.contextmanager
+def log_save_errors(message: str) -> Iterator[None]:
+    """For a save that must not replace the error that ends the loop."""
+    try:
+        yield
+    except (BlockfedError, OSError, RuntimeError, SafetensorError) as error:
+        logger.error("%s: %s", message, error)
 
 
 def _list_count_keys(schema: Schema) -> frozenset[str]:

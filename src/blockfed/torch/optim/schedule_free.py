@@ -44,17 +44,13 @@ _switches: weakref.WeakKeyDictionary[Optimizer, "_ModeSwitch | None"] = weakref.
 class OptimizerModes:
     """Follows the schedule-free optimizers of one rank's module, from `record_load` to `close`."""
 
-    def __init__(
-        self, model: nn.Module, boundary: "Boundary", previous: "OptimizerModes | None" = None
-    ) -> None:
-        """`previous` is that of the loop's last round."""
+    def __init__(self, model: nn.Module, boundary: "Boundary") -> None:
         self.shared_paths: Collection[str] = ()  # of parameters; set it before a `record_load`
         self._model, self._boundary = model, boundary
         self._paths_by_id: dict[int, str] = {}  # of those parameters
         self._records: weakref.WeakKeyDictionary[Optimizer, _Record] = weakref.WeakKeyDictionary()
         # Of each optimizer's `state` at the last load, which compiled steps may fill unobserved.
         self._state_ids: weakref.WeakKeyDictionary[Optimizer, int] = weakref.WeakKeyDictionary()
-        self._records.update(previous._records if previous else {})
         observe_step_starts(self)
         observe_steps(self)
         observe_mode_switches(self)

@@ -41,16 +41,21 @@ Result = TypeVar("Result")
 class RankGroup:
     """Every rank makes the same calls. Without a process group, they involve no collective."""
 
-    def __init__(self, model: nn.Module, has_long_waits: bool = False) -> None:
-        """With `has_long_waits`, `run_on_owner` may outlast the process group's timeout."""
+    def __init__(
+        self, model: nn.Module, has_long_waits: bool = False, is_alone: bool = False
+    ) -> None:
+        """With `has_long_waits`, `run_on_owner` may outlast the process group's timeout.
+
+        `is_alone` says that the process group's other ranks do not run the loop.
+        """
         _validate_experts(model)
         self.host_copy = HostCopy(model) if is_sharded_module(model) else None
         self.module = self.host_copy.module if self.host_copy else model  # whole on the owner
-        self._group = self._control_group = find_process_group(model)
+        self._group = self._control_group = None if is_alone else find_process_group(model)
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
         self.has_peers = bool(self._ranks)
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
-        self._model = model
+        self._model, self._has_long_waits = model, has_long_waits
         self._selector: BlockSelector | None = None  # on the owner
         self._input_log: InputLog | None = None  # on the other ranks; since the start of the loop
         self._input_key_prefix = ""  # in the store; random, because `torchrun` keeps that
@@ -105,10 +110,21 @@ class RankGroup:
         self._broadcast_object(result)
         return result
 
+    def run_and_broadcast(self, function: Callable[[], Result]) -> Result:
+        """Run a `function` that writes `module`. Even one that raises may have loaded tensors."""
+        try:
+            result = self.run_on_owner(function)
+        except BaseException as error:
+            if self.is_owner or isinstance(error, Exception):  # otherwise this rank left alone
+                self.broadcast_state()
+            raise
+        self.broadcast_state()
+        return result
+
     def wait_on_owner(self, function: Callable[[], None]) -> None:
         """Run a `function` that waits for the cluster. No collective lasts beyond a heartbeat."""
-        if self._group is None:
-            function()
+        if self._group is None or self._has_long_waits:
+            self.run_on_owner(function)
             return
         future = run_in_background(function) if self.is_owner else None
 

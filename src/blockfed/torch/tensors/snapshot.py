@@ -14,6 +14,7 @@ from blockfed.torch.loops.background import run_in_background
 from blockfed.torch.tensors.arrays import compute_checksum, synchronize_devices
 from blockfed.torch.tensors.binding import ModelBinding
 
+TRAINED_KINDS = (TensorKind.PARAMETER, TensorKind.BUFFER)
 ALIGNMENT_BYTES = 64
 CHUNK_ELEMENT_COUNT = 1 << 21
 CUDA_HOST_REGISTER_PORTABLE = 1  # page-locked for every device

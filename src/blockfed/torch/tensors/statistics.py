@@ -53,7 +53,7 @@ def find_pretrained_variances(model: nn.Module) -> set[int]:
 def freeze_layers(model: nn.Module, paths: Iterable[str]) -> Iterator[None]:
     """A hook would change what `torch.compile` compiles, so each layer's `train` is replaced."""
     modules = dict(model.named_modules())  # a scripted module has no `get_submodule`
-    layers = (modules[path] for path in paths)  # on DDP's first rank, two loops freeze them
+    layers = (modules[path] for path in paths)
     overrides = [_TrainOverride(x) for x in layers if not isinstance(x.train, _TrainOverride)]
     for override in overrides:
         vars(override.layer)["train"], override.layer.training = override, False

@@ -65,6 +65,16 @@ class TensorFile(Mapping[str, Tensor]):
         return len(self._entries)
 
 
+def copy_to_file(tensors: Mapping[str, Tensor], directory: Path) -> dict[str, Tensor]:
+    """Return copies that take no host memory until they are read, unless the disk is full."""
+    try:
+        file = TensorFile(directory)
+        file.write_tensors(tensors)
+        return file.map_tensors()
+    except OSError:
+        return {name: value.detach().to("cpu", copy=True) for name, value in tensors.items()}
+
+
 def _view_bytes(values: Tensor) -> memoryview:
     """`values` is contiguous, which permits any stride if it has one element."""
     return values.as_strided((values.numel(),), (1,)).view(torch.uint8).numpy().data

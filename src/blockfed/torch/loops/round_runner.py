@@ -1,0 +1,153 @@
+"""The steps of a round that both loops run on every rank: loads, boundaries, limits and exits."""
+
+import contextlib
+import logging
+from collections.abc import Callable, Collection, Mapping
+from pathlib import Path
+from typing import Generic, TypeVar
+
+from torch import nn
+
+from blockfed.errors import ConfigurationError
+from blockfed.site.client import Client
+from blockfed.torch.boundaries.boundary import Boundary, find_private_paths
+from blockfed.torch.boundaries.private_saver import PrivateSaver
+from blockfed.torch.boundaries.termination import termination
+from blockfed.torch.declarations.declaration import BlockSelector
+from blockfed.torch.loops.limits import IterateCopies
+from blockfed.torch.loops.session import SiteSession
+from blockfed.torch.loops.site_progress import SiteProgress
+from blockfed.torch.loops.step_mask import find_parameter_blocks
+from blockfed.torch.optim.schedule_free import OptimizerModes
+from blockfed.torch.parallel.exit_barrier import BoundaryMatch
+from blockfed.torch.parallel.ranks import RankGroup
+from blockfed.torch.tensors.statistics import find_frozen_layers, freeze_layers
+
+Progress = TypeVar("Progress", bound=SiteProgress)
+
+logger = logging.getLogger(__name__)
+
+
+class RoundRunner(Generic[Progress]):
+    """Every rank has one, and makes the same calls. A single process is a group of one rank."""
+
+    progress: Progress  # on the rank that owns the client, until `resources` closes
+
+    def __init__(self, model: nn.Module, site_directory: str | Path, ranks: RankGroup) -> None:
+        self.model, self.ranks = model, ranks
+        self.base_version = 0
+        self.frozen_blocks: frozenset[str] = frozenset()
+        self.limited_blocks: frozenset[str] = frozenset()
+        self.parameter_blocks: dict[str, str] = {}  # by the shared parameter's path
+        self.boundary = Boundary(model, Path(site_directory).absolute() if ranks.is_owner else None)
+        self.modes = OptimizerModes(model, self.boundary)
+        self._iterates = IterateCopies(model)
+        self.resources = contextlib.ExitStack()
+        for close in (ranks.close, self.modes.close, self.boundary.discard_state):
+            self.resources.callback(close)
+
+    def connect_to_cluster(
+        self,
+        open_client: Callable[[], Client],
+        create_progress: Callable[[SiteSession], Progress],
+        timeout: float | None,
+        unchecked_tensors: Collection[str],
+    ) -> None:
+        """Both functions run on the owner, and may add to `resources`."""
+        ranks, resources = self.ranks, self.resources
+
+        def open_session() -> None:
+            client = open_client()
+            selector = resources.enter_context(contextlib.closing(BlockSelector()))
+            session = SiteSession(ranks.module, client, selector, timeout)
+            resources.callback(session.revert_check.close)
+            session.revert_check.exclude_tensors(session.binding, unchecked_tensors)
+            resources.enter_context(session.progress_store.track_job())
+            self.progress = create_progress(session)
+            resources.callback(delattr, self, "progress")  # frees the host copies
+            resources.callback(self.progress.save_at_exit)
+
+        def describe_module() -> tuple[list[str], list[str], dict[str, str]]:
+            binding = self.progress.session.binding
+            frozen_paths, private_paths = find_frozen_layers(binding), find_private_paths(binding)
+            return frozen_paths, private_paths, find_parameter_blocks(binding)
+
+        ranks.wait_on_owner(open_session)
+        frozen_paths, self.boundary.private_paths, blocks = ranks.run_on_owner(describe_module)
+        resources.enter_context(freeze_layers(self.model, frozen_paths))
+        self._private_saver = PrivateSaver(self.progress.session if ranks.is_owner else None, ranks)
+        resources.callback(delattr, self, "_private_saver")
+        ranks.observe_inputs(blocks, lambda: self.progress.session.selector)
+
+    def start_round(self) -> None:
+        """Call it once the owner has planned the merge of a new version."""
+
+        def describe_round() -> tuple[int, frozenset[str], dict[str, str]]:
+            base, session = self.progress.base, self.progress.session
+            return base.number, session.frozen_blocks, find_parameter_blocks(session.binding)
+
+        self.base_version, self.frozen_blocks, blocks = self.ranks.run_on_owner(describe_round)
+        self.modes.shared_paths = self.parameter_blocks = blocks
+        self.reset_limits()
+
+    def load_values(self, write_module: Callable[[], None]) -> None:
+        """Give every rank what `write_module` writes on the owner. That is a boundary."""
+        self.ranks.run_and_broadcast(write_module)
+        self.boundary.record_state()
+
+    def finish_step(self) -> None:
+        self._private_saver.record_boundary()
+        self.record_boundary()
+
+    def record_boundary(self) -> None:
+        """After SIGTERM, the exit may follow within the next step, or in a swap of weights."""
+        if termination.is_requested:
+            self.copy_values()
+        else:
+            self.boundary.record_state()
+
+    def copy_values(self) -> None:
+        try:
+            if self.ranks.is_owner or self.ranks.host_copy:  # a replica's values are never sent
+                self.boundary.copy_values()
+        except OSError as error:
+            logger.warning("the parameters were not copied for an interruption: %s", error)
+
+    def limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
+        """Copy `due_blocks`, and return the paths of their parameters."""
+        self.ranks.gather_state()
+        paths = self.ranks.run_on_owner(lambda: self.progress.limit_blocks(due_blocks))
+        self._iterates.save_iterates(paths)
+        self.limited_blocks = self.limited_blocks.union(due_blocks)
+        return paths
+
+    def restore_limited_blocks(self) -> None:
+        """Undo the training beyond each limit. Call it after `gather_state`."""
+        if self.limited_blocks:
+            paths = self.ranks.run_and_broadcast(lambda: self.progress.limiter.restore_blocks())
+            self._iterates.restore_iterates(paths)
+
+    def reset_limits(self) -> None:
+        self.limited_blocks, self._iterates = frozenset(), IterateCopies(self.model)
+
+    def gather_after_interruption(
+        self,
+        match: BoundaryMatch,
+        load_modes: contextlib.ExitStack | None,
+        has_failed: bool = False,
+        step_count: int = 0,
+    ) -> tuple[bool, str | None]:
+        """Return whether the owner's module is at the last boundary, and any error of the modes.
+
+        If the shared blocks will be read, `load_modes` keeps the optimizers' modes until then.
+        """
+        mode_error = None
+        try:
+            if load_modes and match.is_whole:
+                load_modes.enter_context(self.modes.enter_load_modes())
+        except ConfigurationError as error:
+            match, mode_error = match._replace(is_whole=False), str(error)
+        match = self.ranks.gather_after_interruption(match, has_failed, step_count)
+        if self.ranks.is_owner and not match.is_private:
+            self.progress.session.save_unverified_private_blocks()
+        return match.is_whole, mode_error
