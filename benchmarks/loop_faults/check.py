@@ -207,7 +207,9 @@ class BlockHistory:
         """Return whether a merge has kept a later step together with the held steps of `offer`."""
         steps = set(offer["steps"].get(self.modality, ()))
         is_kept = steps and steps <= set(sighting["in_module"][self.modality])
-        return is_kept and sighting["base"] > offer["base"] and not self.has_counted(offer)
+        is_valid = self.is_hold_valid(offer, self.find_first_base(offer), sighting["base"])
+        is_merged = sighting["base"] > offer["base"] and not self.has_counted(offer)
+        return is_kept and is_valid and is_merged
 
     def explain_limit(self, event):
         """The uncounted steps that the module holds must reach the limit of that moment."""

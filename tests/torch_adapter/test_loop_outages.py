@@ -6,10 +6,12 @@ import signal
 import subprocess
 import sys
 
+import numpy as np
 import pytest
 
+from blockfed import Client
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_continuously, join_federation
+from blockfed.torch import StaleWeightsError, join_continuously, join_federation
 from blockfed.torch.boundaries.termination import EXIT_STATUS
 from tests.support import write_init_inputs
 from tests.torch_adapter.step_model import (
@@ -110,7 +112,6 @@ def test_new_modality_does_not_end_a_loop_without_its_block(tmp_path, caplog):
     assert "the module lacks its blocks 'rare'" in caplog.text
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="the snapshot lacks the block")
 def test_steps_after_a_new_modality_are_carried(tmp_path):
     inputs = write_inputs(tmp_path, COMMON_CONFIG + RARE_BLOCK, names := ["common", "rare"])
     with LocalCluster(*inputs, tmp_path / "cluster", 1, 1) as cluster:
@@ -125,20 +126,55 @@ def test_steps_after_a_new_modality_are_carried(tmp_path):
     assert (model.common[2].item(), model.rare[2].item()) == (0.5, 0.5)
 
 
-def test_steps_before_a_new_modality_are_not_sent(tmp_path):
+@pytest.mark.parametrize("is_resumed", [False, True], ids=["merge", "next_job"])
+@pytest.mark.parametrize(("is_early", "expected_factor"), [(True, 0.5), (False, 0)])
+def test_modalities_at_the_merge_decide_for_the_steps_since_the_snapshot(
+    tmp_path, is_resumed, is_early, expected_factor
+):
+    inputs = write_inputs(tmp_path, COMMON_CONFIG + RARE_BLOCK, names := ["common", "rare"])
+    counts = dict.fromkeys(names, 1)
+    with LocalCluster(*inputs, tmp_path / "c", 1, 1) as cluster, contextlib.ExitStack() as job:
+        model, site_directory = build_model(names), cluster.enroll_site("site", ["common"])
+        site = job.enter_context(join_site(model, site_directory, counts))
+        train_steps(site, model, range(3))
+        site.wait_for_upload()
+        if is_resumed:
+            job.close()
+        if is_early:
+            cluster.operator.update_site("site", modalities=names)
+        number = cluster.close_round(TIMEOUT)
+        if is_resumed:
+            site = job.enter_context(join_site(model, site_directory, counts))
+        else:
+            wait_for_merge(site, number)
+        assert model.rare[:3].tolist() == [0, 0, expected_factor]
+        if not is_early:
+            cluster.operator.update_site("site", modalities=names)
+        train_steps(site, model, [3])
+        job.close()
+        cluster.close_round(TIMEOUT)
+        job.enter_context(join_site(model := build_model(names), site_directory, counts))
+        assert model.common[:4].tolist() == [1, 1, 0.5, 1]
+        assert model.rare[:4].tolist() == [0, 0, expected_factor, int(is_early)]
+
+
+def test_stale_weights_of_a_new_modality_are_not_carried(tmp_path):
     inputs = write_inputs(tmp_path, COMMON_CONFIG + RARE_BLOCK, names := ["common", "rare"])
     with LocalCluster(*inputs, tmp_path / "cluster", 1, 1) as cluster:
+        with Client(cluster.enroll_site("other", names)) as client:
+            base = client.fetch_version(timeout=TIMEOUT)
+            base.tensors["rare"] += np.random.default_rng(0).random(base.tensors["rare"].shape)
+            client.submit_update(base, base.tensors, {"rare": 1}, timeout=TIMEOUT)
+        cluster.close_round(TIMEOUT)
         model, site_directory = build_model(names), cluster.enroll_site("site", ["common"])
+        checkpoint = model.rare.detach().clone()
         with join_site(model, site_directory, dict.fromkeys(names, 1)) as site:
             train_steps(site, model, range(3))
+            model.rare.data.copy_(checkpoint)
             site.wait_for_upload()
             cluster.operator.update_site("site", modalities=names)
-            wait_for_merge(site, cluster.close_round(TIMEOUT))
-            train_steps(site, model, [3])
-        cluster.close_round(TIMEOUT)
-        with join_site(model := build_model(names), site_directory, dict.fromkeys(names, 1)):
-            assert model.common[:4].tolist() == [1, 1, 0.5, 1]
-            assert model.rare[:4].tolist() == [0, 0, 0, 1]
+            with pytest.raises(StaleWeightsError, match="'rare'"):
+                wait_for_merge(site, cluster.close_round(TIMEOUT))
 
 
 def test_extension_does_not_age_held_progress(tmp_path):

@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import signal
+import time
 from unittest.mock import patch
 
 import pytest
@@ -10,11 +12,14 @@ from torch import distributed
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
+from blockfed.errors import BlockfedError
+from blockfed.torch import join_federation
 from blockfed.torch.boundaries import private_saver
+from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.parallel import exit_barrier
 from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until
-from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_private_saves import LOOP_NAMES, enter_loop, read_private_values
 
 
@@ -95,6 +100,37 @@ def test_shards_are_saved_periodically(federation, tmp_path):
     directories = {loop_name: federation.enroll_site() for loop_name in LOOP_NAMES}
 
     torch.multiprocessing.spawn(start_rank, (run_periodic_saves, tmp_path, directories), nprocs=2)
+
+
+def interrupt_submit(rank, site_directories):
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job ignores it
+    distributed.all_gather_object(process_ids := [0, 0], os.getpid())
+    for signalled_ranks, site_directory in site_directories.items():
+
+        def send_signals(*_, signalled_ranks=signalled_ranks):
+            for other_rank in signalled_ranks:
+                os.kill(process_ids[other_rank], signal.SIGINT)
+            time.sleep(TIMEOUT)
+
+        loop = join_federation(model := build_sharded_model(), site_directory, timeout=TIMEOUT)
+        with contextlib.closing(loop), patch.object(SiteSession, "prepare_update", send_signals):
+            training_round = next(loop)
+            train_shards(model, lambda: None, 2)
+            with pytest.raises(KeyboardInterrupt if rank in signalled_ranks else BlockfedError):
+                training_round.submit(COUNTS)
+        distributed.barrier()
+
+
+def test_sigint_in_submit_keeps_the_steps_of_every_shard(federation, tmp_path):
+    directories = {ranks: federation.enroll_site() for ranks in ((1, 0), (0,))}
+
+    torch.multiprocessing.spawn(start_rank, (interrupt_submit, tmp_path, directories), nprocs=2)
+
+    for site_directory in directories.values():
+        loop = join_federation(model := StepModel(), site_directory, timeout=TIMEOUT)
+        with contextlib.closing(loop):
+            next(loop).resume_progress()
+            assert model.common[[0, -1]].tolist() == [1, 1]
 
 
 def leave_after_unmatched_collective(rank):

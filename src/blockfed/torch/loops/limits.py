@@ -105,7 +105,8 @@ class TrainingLimiter:
         self._select_storage(tensors, unused_snapshot).write_tensors(tensors)
         self.examples.stop_counting(due_blocks)
         self.limited_blocks.update(due_blocks)
-        self.is_complete = self._block_counts.keys() <= self.limited_blocks.keys()
+        blocks = self._block_counts.keys() & self._session.binding.permitted_blocks
+        self.is_complete = blocks <= self.limited_blocks.keys()
         return self._list_paths(due_blocks)
 
     def release_edited_blocks(self, log: EditLog, stepped_paths: Collection[str]) -> None:

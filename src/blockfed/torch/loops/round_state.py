@@ -77,13 +77,10 @@ class ProgressRecord(Record):
         A kept block stays whole, so its later steps count or expire with its earlier ones.
         """
         record = self.select_blocks(blocks)
-        trained_blocks = frozenset(blocks).difference(record.kept_blocks)
-        return record.replace(
-            update_id=None,
-            trained_blocks=trained_blocks,
-            step_count=total_step_count - record.kept_step_count,
-            kept_examples={name: examples.get(name, {}) for name in record.kept_blocks},
-            trained_examples={name: examples.get(name, {}) for name in trained_blocks},
+        kept_examples = {name: examples.get(name, {}) for name in record.kept_blocks}
+        other_examples = {x: examples.get(x, {}) for x in blocks if x not in record.kept_blocks}
+        return record.replace(update_id=None, kept_examples=kept_examples).record_later_training(
+            other_examples.keys(), other_examples, total_step_count - record.kept_step_count
         )
 
     def record_offer(self, base: Version, is_omitted: bool = False) -> "ProgressRecord":
@@ -163,8 +160,9 @@ def plan_merge(
 ) -> MergePlan:
     """`version` must have been fetched after `outcome`, and `status` read after `version`.
 
-    `trainable_blocks` are those that the site may send as of `version`. `is_pending` says that an
-    update of the site, which may offer the record's blocks, has no outcome yet.
+    `trainable_blocks` are those that the site may send as of `version`, which decides for every
+    step since the snapshot. `is_pending` says that an update of the site, which may offer the
+    record's blocks, has no outcome yet.
     """
     kept_blocks = {
         name: block

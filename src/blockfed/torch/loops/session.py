@@ -1,6 +1,7 @@
 """What both training loops share: a module, its site's client, and their state across rounds."""
 
 import contextlib
+import copy
 import logging
 import math
 import sys
@@ -123,6 +124,7 @@ class SiteSession:
         self._logged_blocks: set[str] = set()
         self._log_omitted_blocks("the module lacks the appended blocks %s")
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
+        self.expected_blocks: set[str] = set()  # observed even without their modalities
         self._changed_buffers: set[str] = set()
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
@@ -136,6 +138,14 @@ class SiteSession:
     @property
     def trainable_blocks(self) -> set[str]:
         return (self.binding.shared_blocks & self.binding.permitted_blocks) - self.frozen_blocks
+
+    @property
+    def observed_binding(self) -> ModelBinding:
+        """The binding as it would be if the site had the modalities of `expected_blocks`."""
+        binding = copy.copy(self.binding)
+        expected_blocks = self.expected_blocks & binding.shared_blocks
+        binding.permitted_blocks = binding.permitted_blocks | expected_blocks
+        return binding
 
     def record_private_step(self) -> None:
         self._private_history.record_step(self.binding.private_tensors.values())
@@ -236,7 +246,7 @@ class SiteSession:
             counts = block_counts | dict.fromkeys(ambiguous_blocks, 0)
             try:
                 selection = self.selector.select_blocks(
-                    self.binding, read_reference, counts, explicit_blocks
+                    self.observed_binding, read_reference, counts, explicit_blocks
                 )
             except AmbiguousTrainingError as error:
                 logger.warning("the changes of blocks %s are not carried", error.blocks)
@@ -261,17 +271,15 @@ class SiteSession:
 
     def load_version(self, version: Version, progress: Mapping[str, Tensor]) -> None:
         """Load `version` into the module, except for the tensors that `progress` replaces."""
-        with self.revert_check.record_load(self.binding, version):
+        with self.revert_check.record_load(self.observed_binding, version):
             arrays = {name: convert_to_array(value) for name, value in progress.items()}
             self.binding.load_version(version.tensors | arrays)
 
     def compute_block_counts(self, example_counts: Mapping[str, int]) -> dict[str, int]:
         """Return the example count of each block that may train."""
-        return {
-            block: count
-            for block, count in compute_block_counts(self.binding.schema, example_counts).items()
-            if count and block in self.binding.permitted_blocks and block not in self.frozen_blocks
-        }
+        blocks = self.observed_binding.permitted_blocks - self.frozen_blocks
+        counts = compute_block_counts(self.binding.schema, example_counts)
+        return {block: count for block, count in counts.items() if count and block in blocks}
 
     def prepare_update(
         self,

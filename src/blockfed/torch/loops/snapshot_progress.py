@@ -118,10 +118,14 @@ class SnapshotProgress(SiteProgress):
         return True
 
     def load_base(self, with_progress: bool) -> None:
-        self.session.load_version(self.base, self._merged_values if with_progress else {})
+        session, example_counts = self.session, self.limiter.example_counts or self._example_counts
+        # The site learns of a new modality only with a version, whose merge carries these blocks.
+        counts = compute_block_counts(session.binding.schema, example_counts)
+        session.expected_blocks = {block for block, count in counts.items() if count}
+        session.load_version(self.base, self._merged_values if with_progress else {})
         if with_progress:
             self._merged_values = {}
-            self.session.selector.start_round(self.session.binding)
+            session.selector.start_round(session.binding)
 
     def log_dropped_steps(self, reason: str) -> None:
         if self.step_count:
@@ -176,7 +180,7 @@ class SnapshotProgress(SiteProgress):
         assert self._unsent_record is not None
         session, record, values = self.session, self._unsent_record, self._snapshot.tensors
         if is_live:
-            blocks = record.blocks | self._find_trained_blocks()
+            blocks = record.blocks | (self._find_trained_blocks() & session.trainable_blocks)
             examples = {block: self.limiter.examples.get_total_counts(block) for block in blocks}
             step_count = record.total_step_count + self.step_count
             record = record.record_unsent_training(blocks, examples, step_count)
@@ -196,10 +200,10 @@ class SnapshotProgress(SiteProgress):
         session = self.session
         self._snapshot_counts = session.compute_block_counts(self._example_counts)
         # A block without a count may get one before the merge.
-        blocks = session.trainable_blocks.union(self.limiter.limited_blocks)
+        blocks = session.trainable_blocks.union(self.limiter.limited_blocks, self._snapshot_counts)
         self._snapshot_blocks, self._copied_blocks = blocks, set()
         self._snapshot.capture_tensors(select_tensors(session.binding, blocks, *TRAINED_KINDS))
-        session.selector.start_round(session.binding)
+        session.selector.start_round(session.observed_binding)
         self.limiter.examples.record_snapshot()
         self.base, self.step_count = replace(self.base, tensors={}), 0
 
