@@ -18,7 +18,9 @@ from blockfed.cli.options import (
 )
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
+from blockfed.model.codec import LOSSLESS_FRACTION, QUANTIZED_ENCODINGS, Encoding
 from blockfed.model.config import Settings, list_modalities
+from blockfed.model.layout import Layout
 from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.model.thresholds import compute_thresholds, find_token_sources
 from blockfed.protocol.rpc import Address
@@ -27,6 +29,7 @@ from blockfed.server.deployment import nodes
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.storage.model_inputs import read_config
 
+EXAMPLE_MBIT_PER_SECOND = 100
 LOCAL_REPLICAS = [f"127.0.0.1:{REPLICA_PORT + 10 * index}" for index in range(3)]
 
 
@@ -90,6 +93,7 @@ def create_federation(
         f"Start it on this machine with `blockfed cluster up --directory {directory}`, or copy "
         f"each directory in {directory / nodes.NODES_DIRECTORY_NAME} to its machine."
     )
+    _print_transfer_times(layout, is_masked=federation.secure_aggregation is not None)
     _print_lookup_tables(layout.schema, federation.initial_settings)
     if mask_nodes:
         credentials_directory = directory / nodes.MASK_CREDENTIALS_DIRECTORY_NAME
@@ -109,6 +113,23 @@ def _list_local_mask_nodes(replicas: list[Address]) -> list[Address]:
         return []
     last = max(replicas, key=lambda address: address.port)
     return [last.replace(node=f"mask-{n}", port=last.port + 10 * (n + 1)) for n in range(3)]
+
+
+def _print_transfer_times(layout: Layout, is_masked: bool) -> None:
+    def format_time(encoding: Encoding) -> str:
+        fraction = LOSSLESS_FRACTION if encoding is Encoding.LOSSLESS else 1
+        megabits = 8e-6 * fraction * layout.compute_transfer_size(layout.blocks, encoding)
+        return f"{megabits / EXAMPLE_MBIT_PER_SECOND:,.1f} s"
+
+    encodings = Encoding.LOSSLESS, *QUANTIZED_ENCODINGS
+    transfer = "each upload and each download takes"
+    if is_masked:
+        transfer = f"each upload takes {format_time(Encoding.MASKED)}, and each download"
+    times = ", ".join(f"{format_time(encoding)} as {encoding}" for encoding in encodings)
+    print(
+        f"At {EXAMPLE_MBIT_PER_SECOND} Mbit/s, {transfer} about {times}. "
+        "Set the encodings in [encodings], or with `blockfed config set`."
+    )
 
 
 def _print_lookup_tables(schema: Schema, settings: Settings) -> None:

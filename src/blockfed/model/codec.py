@@ -4,6 +4,10 @@ from enum import StrEnum
 from typing import NamedTuple, Self
 
 GROUP_SIZE = 128  # the values that share one scale, or one lossless header
+LOSSLESS_FRACTION = 0.7  # of float32's size, for typical deltas
+MAX_TRANSFER_FRACTION = (
+    0.8  # of a round, for a site's upload and download; the rest is for training
+)
 
 
 class Encoding(StrEnum):
@@ -41,7 +45,7 @@ class Encoding(StrEnum):
 
     @property
     def max_element(self) -> int:
-        """In an encoding with scales, the integer that stands for a group's largest magnitude."""
+        """In an encoding with scales, the largest integer that an encoder writes."""
         return (1 << self.value_bits - 1) - 1
 
     def get_payload_size(self, value_count: int) -> int:
@@ -61,6 +65,8 @@ class Encoding(StrEnum):
 
 
 PLAINTEXT_ENCODINGS = tuple(encoding for encoding in Encoding if encoding is not Encoding.MASKED)
+# The lossy encodings for both directions, the most exact first.
+QUANTIZED_ENCODINGS = tuple(encoding for encoding in Encoding if encoding.group_bytes)
 
 
 class Payload(NamedTuple):

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.codec import Encoding
+from blockfed.model.codec import LOSSLESS_FRACTION, Encoding
 from blockfed.simulation.links import Link
 from blockfed.simulation.workload import CrashFault, Fault, LinkSpec, SlowFault, ValueKind, Workload
 from blockfed.site.rounds import UploadTimer
@@ -15,7 +15,6 @@ SITE_NAME_PREFIX = "simulated-"
 MEDIAN_EXAMPLE_COUNT = 1000
 # A site is on time if its own link lets it finish uploading within this fraction of the round.
 ON_TIME_FRACTION = 0.9
-LOSSLESS_FRACTION = 0.7  # of float32's size, for realistic values
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ from blockfed.client.connection import open_network
 from blockfed.client.fetch import fetch_profile
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.errors import ConfigurationError
+from blockfed.model.codec import MAX_TRANSFER_FRACTION
 from blockfed.model.record import Record
 from blockfed.model.schema import format_names
 from blockfed.protocol import membership
@@ -43,7 +44,6 @@ PROBE_STREAM_COUNT = 4
 MIN_PROBE_SECONDS = 2  # in each direction
 MAX_PROBE_SECONDS = 12
 PROBE_ROUND_TRIPS = 60  # the handshake and slow start take about 10
-MAX_TRANSFER_FRACTION = 0.8  # of a round; the rest is for training
 X509_V_FLAG_NO_CHECK_TIME = 0x200000  # from OpenSSL's x509_vfy.h
 INVITATION_REMEDY = "Ask the operator for a new token, and run `blockfed site join` again."
 

@@ -24,6 +24,7 @@ from blockfed.server.coordinator.replica_status import (
     get_replica_statuses,
 )
 from blockfed.server.coordinator.rules.example_threshold import Cohort, find_smallest_cohorts
+from blockfed.server.coordinator.rules.slow_links import SiteLink, list_link_alerts
 
 LOST_WORKER_ALERT_SECONDS = 7 * 86_400
 ALERT_HOLD_COUNT = 3
@@ -59,6 +60,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
     mask_nodes = {name: r if isinstance(r, str) else None for name, r in mask_replies.items()}
     alerts = {
         "round": _list_round_alerts(context)
+        + _list_link_alerts(context)
         + _list_capacity_alerts(context, mask_replies.values()),
         "blocks": _list_block_alerts(context, blocks),
         "learning": [
@@ -217,6 +219,21 @@ def _list_round_alerts(context: LeaderContext) -> list[str]:
     if context.last_error:
         alerts.append(f"a step of the open round failed and was retried: {context.last_error}")
     return alerts
+
+
+def _list_link_alerts(context: LeaderContext) -> list[str]:
+    store, links = context.state_store, {}
+    for name, site in store.sites.items():
+        if (telemetry := context.observations.sites[name].telemetry) and telemetry.link_rate:
+            links[name] = SiteLink(site.modalities, telemetry.link_rate)
+    return list_link_alerts(
+        context.layout,
+        store.round.parent,
+        links,
+        store.encodings,
+        store.state.settings.rounds.duration_seconds,
+        is_masked=context.federation.secure_aggregation is not None,
+    )
 
 
 def _list_capacity_alerts(context: LeaderContext, replies: Iterable[MaskLimits | str]) -> list[str]:
