@@ -17,7 +17,11 @@ def test_learner_that_blocks_another_rejoin_is_removed_after_a_growing_timeout()
         )
         for port, name in enumerate(("voter", "stuck", "joining"), start=1)
     ]
-    group = PeerGroup("voter", specs, None)
+
+    async def create_group():
+        return PeerGroup("voter", specs, None)
+
+    group = asyncio.run(create_group())
     group.absent_names, group.identity_file = set(), mock.Mock(identity=DiskIdentity())
 
     def is_learner_removed(member_id, now):

@@ -24,8 +24,7 @@ from blockfed.server.deployment.nodes import ReplicaConfig
 from blockfed.server.metadata.binary import find_etcd_binary
 from blockfed.server.metadata.etcd import EtcdStore
 from blockfed.server.metadata.member import MemberSupervisor
-from blockfed.server.metadata.prefix import PrefixedStore
-from blockfed.server.metadata.store import MetadataStore
+from blockfed.server.metadata.threaded_store import open_threaded_store
 from blockfed.server.monitoring.metrics import monitor_replica
 from blockfed.server.replica.enrollment import add_enrollment_routes
 from blockfed.server.replica.mask_certificates import fetch_mask_certificates
@@ -77,20 +76,17 @@ async def _serve_replica(
         )
         endpoints = [supervisor.client_url] if supervisor else config.external_etcd_endpoints
         is_single_member = bool(supervisor) and len(config.members) == 1
-        store: MetadataStore = await stack.enter_async_context(
-            EtcdStore(
-                endpoints,
-                etcd_credentials_directory,
-                is_single_member,
-                is_external=not supervisor,
-                confirm_reply=supervisor.confirm_history if supervisor else None,
-                get_history_index=supervisor.get_history_index if supervisor else None,
-            )
+        etcd = EtcdStore(
+            endpoints,
+            etcd_credentials_directory,
+            is_single_member,
+            is_external=not supervisor,
+            confirm_reply=supervisor.confirm_history if supervisor else None,
+            get_history_index=supervisor.get_history_index if supervisor else None,
         )
-        if not supervisor:
-            prefix = f"blockfed/{federation.initial_version.digest[:16]}/"
+        if prefix := "" if supervisor else f"blockfed/{federation.initial_version.digest[:16]}/":
             logger.info("using the external etcd's keys under %s", prefix)
-            store = PrefixedStore(store, prefix)
+        store = await stack.enter_async_context(open_threaded_store(etcd, prefix))
         authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
         secrets = ReplicaSecrets(config, directory, supervisor or None)
         replica = Replica(

@@ -13,16 +13,18 @@ import random
 from dataclasses import replace
 from typing import NoReturn
 
-from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.errors import BlockfedError
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.server.metadata.messages import find_size_fault
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
+from blockfed.server.metadata.threaded_store import ThreadedStore, run_on_loop
 
 LEADER_KEY = "leader"
 POLL_INTERVAL_SECONDS = 0.25
 RENEWAL_INTERVAL_SECONDS = 0.5
+MAX_BLOCKED_TIMEOUT_COUNT = 3  # leader timeouts for which a blocked event loop keeps its term
 DEFERRAL_SECONDS = 30  # longer than the term of a successor that resigns too
 RESIGNATION_TIMEOUT_SECONDS = 2
 MAX_KEY_PREFIX_BYTES = 32  # in an external etcd, with some slack for a longer sequence number
@@ -51,7 +53,9 @@ class Leadership:
         self._store = store
         self._timeout = timeout
         self._record = record
-        self._lock = asyncio.Lock()
+        self._store_loop = store.loop if isinstance(store, ThreadedStore) else None
+        self._lock = asyncio.Lock()  # only used on the store's loop
+        self._requested_at = 0.0  # the last renewal from the caller's loop
         self._started_sequence = record.sequence
         self._required_sequence = record.sequence
         self._changed = Signal()
@@ -66,26 +70,25 @@ class Leadership:
         fenced = _add_fence(transaction, self._record, self._record)
         if fault := find_size_fault(fenced, MAX_KEY_PREFIX_BYTES):
             raise RequestError(ErrorCode.TOO_LARGE, f"etcd cannot store the change: its {fault}")
-        async with self._lock:
-            if self.is_lost:
-                raise LeadershipLostError(f"epoch {self.epoch} has ended")
-            try:
-                return await self._write_fenced(transaction)
-            except BaseException:
-                self.is_lost = True
-                raise
-            finally:
-                self._changed.notify()
+        try:
+            return await run_on_loop(self._store_loop, self._write_serially(transaction))
+        except BaseException:
+            self.is_lost = True
+            raise
+        finally:
+            self._changed.notify()
 
     async def end_term(self, transaction: Transaction, skipped_epoch_count: int) -> NoReturn:
         """Resign with `transaction`, so that the next epoch is `skipped_epoch_count` higher."""
-        async with self._lock:
-            if not self.is_lost:
-                self.is_lost = True
-                record = self._record.replace(
-                    epoch=self.epoch + skipped_epoch_count, is_resigned=True
-                )
-                await self._store.transact(_add_fence(transaction, self._record, record))
+
+        async def write_resignation() -> None:
+            async with self._lock:
+                if not self.is_lost:
+                    self.is_lost, epoch = True, self.epoch + skipped_epoch_count
+                    record = self._record.replace(epoch=epoch, is_resigned=True)
+                    await self._store.transact(_add_fence(transaction, self._record, record))
+
+        await run_on_loop(self._store_loop, write_resignation())
         raise LeadershipLostError(f"epoch {self.epoch} has ended")
 
     async def confirm_leadership(self, timeout: float) -> bool:
@@ -99,15 +102,41 @@ class Leadership:
 
     async def keep_alive(self) -> NoReturn:
         """Renew the key periodically and for `confirm_leadership`, until the term ends."""
+        self._requested_at = get_monotonic_time()
+        renewals = [self._renew_periodically()]
+        if self._store_loop:
+            renewals.append(run_on_loop(self._store_loop, self._renew_while_blocked()))
         try:
-            while True:
-                await self.write_transaction(Transaction())
-                await self._changed.wait_until(
-                    lambda: self._required_sequence > self._record.sequence or self.is_lost,
-                    RENEWAL_INTERVAL_SECONDS,
-                )
+            await run_until_first(*renewals)
         finally:
             self.is_lost = True
+
+    async def _renew_periodically(self) -> NoReturn:
+        while True:
+            self._requested_at = get_monotonic_time()
+            await self.write_transaction(Transaction())
+            await self._changed.wait_until(
+                lambda: self._required_sequence > self._record.sequence or self.is_lost,
+                RENEWAL_INTERVAL_SECONDS,
+            )
+
+    async def _renew_while_blocked(self) -> NoReturn:
+        """A failover would only move an overload, but it does replace a loop that never resumes."""
+        while True:
+            await asyncio.sleep(RENEWAL_INTERVAL_SECONDS)
+            seconds = get_monotonic_time() - self._requested_at
+            if self._timeout / 4 < seconds < MAX_BLOCKED_TIMEOUT_COUNT * self._timeout:
+                await self._write_serially(Transaction())
+
+    async def _write_serially(self, transaction: Transaction) -> bool:
+        async with self._lock:
+            if self.is_lost:
+                raise LeadershipLostError(f"epoch {self.epoch} has ended")
+            try:
+                return await self._write_fenced(transaction)
+            except BaseException:
+                self.is_lost = True
+                raise
 
     async def _write_fenced(self, transaction: Transaction) -> bool:
         self._started_sequence += 1

@@ -21,6 +21,7 @@ from blockfed.server.metadata.messages import EtcdMember, build_transaction_requ
 from blockfed.server.metadata.process import format_url
 from blockfed.server.metadata.startup import compute_majority
 from blockfed.server.metadata.store import StoreUnavailableError, Transaction
+from blockfed.server.metadata.threaded_store import run_on_loop
 from blockfed.server.metadata.voters import remove_member
 
 logger = logging.getLogger(__name__)
@@ -112,6 +113,7 @@ class PeerGroup:
         self._earlier_absent_names: dict[str, set[str]] = {name: set() for name in self._addresses}
         self._learner_deadlines: dict[int, float] = {}  # by member ID
         self._error_codes: dict[str, ErrorCode] = {}
+        self._loop = asyncio.get_running_loop()  # `confirm_history` may be called on another one
         self._agreement_expires_at = -math.inf
 
     @property
@@ -135,6 +137,9 @@ class PeerGroup:
         """
         if get_monotonic_time() < self._agreement_expires_at:
             return
+        await run_on_loop(self._loop, self._renew_agreement())
+
+    async def _renew_agreement(self) -> None:
         identity_file = self._get_identity_file()
         disk_id = identity_file.identity.disk_id
         with contextlib.suppress(TimeoutError):
