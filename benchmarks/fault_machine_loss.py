@@ -1,15 +1,22 @@
 """Measures the time that the loss of one machine at peak adds to a round.
 
     python benchmarks/fault_machine_loss.py --repeats 10
+    taskset -c 0,1 python benchmarks/fault_machine_loss.py --overload-minutes 60
 
 All sites upload at once. When a random 20-70% of them are accepted, those go offline and one node
 fails until the round has committed. Healthy rounds alternate with the faults. The history checker
 then confirms from the values that every site was counted.
+
+With `--overload-minutes`, no node fails, but three busy processes compete for each core. The run
+fails if a worker is suspended or lost, or if the leader changes.
 """
 
 import argparse
+import os
 import random
 import statistics
+import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -28,7 +35,9 @@ from blockfed.testing.record import read_events
 # "kill" closes the node's sockets. "pause" is silent, like a machine that loses power.
 FAULTS = [
     (action, role) for role in ("worker", "leader") for action in ("kill", "pause", "partition")
-] + [("pause", "leader+worker")]
+] + [("pause", "follower"), ("pause", "leader+worker")]
+BUSY_PROCESSES_PER_CORE = 3
+FALSE_ALARMS = ("is suspended for", " is lost: ", "leading epoch")
 
 
 def run_round(cluster, sites, generator, action=None, role=""):
@@ -45,6 +54,9 @@ def run_round(cluster, sites, generator, action=None, role=""):
     counts = [generator.randint(20, 500) for _ in sites]
     updates, bases = zip(*map_sites(prepare_update, counts), strict=True)
     nodes_by_role = {"leader": cluster.get_leader(), "worker": generator.choice(cluster.workers)}
+    nodes_by_role["follower"] = generator.choice(
+        [node for node in cluster.replicas if node is not nodes_by_role["leader"]]
+    )
     nodes = [nodes_by_role[name] for name in role.split("+") if name]
     offline_count = int(generator.uniform(0.2, 0.7) * len(sites))
     offline_sites, lock = [], threading.Lock()
@@ -81,11 +93,29 @@ def run_round(cluster, sites, generator, action=None, role=""):
     return seconds
 
 
+def run_overloaded_rounds(cluster, sites, generator, seconds):
+    """Return how often the replicas have logged each false alarm, and each suspicion."""
+
+    def count_messages():
+        log = "".join(node.read_log() for node in cluster.replicas)
+        return {text: log.count(text) for text in (*FALSE_ALARMS, "is a suspect")}
+
+    initial_counts, deadline = count_messages(), time.monotonic() + seconds
+    with ExitStack() as stack:
+        for _ in range(BUSY_PROCESSES_PER_CORE * len(os.sched_getaffinity(0))):
+            process = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while 1: pass"]))
+            stack.callback(process.kill)
+        while time.monotonic() < deadline:
+            print(f"overloaded: {run_round(cluster, sites, generator):.1f} s", flush=True)
+    return {text: count - initial_counts[text] for text, count in count_messages().items()}
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--repeats", type=int, default=10)
     parser.add_argument("--sites", type=int, default=24)
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--overload-minutes", type=float, default=0)
     arguments = parser.parse_args()
     probe = Probe(site_count=arguments.sites, chunk_bytes=1 << 19, chunk_count=2)
     generator, durations = random.Random(arguments.seed), defaultdict(list)
@@ -101,6 +131,10 @@ def main():
         for name in probe.site_names:
             cluster.enroll_site(name, probe.get_modalities(name))
             sites.append(stack.enter_context(RecordingSite(run, name, is_observer=not sites)))
+        if seconds := 60 * arguments.overload_minutes:
+            counts = run_overloaded_rounds(cluster, sites, generator, seconds)
+            print(f"{counts}; violations: {(violations := run.check_record())}")
+            raise SystemExit(bool(violations) or any(map(counts.get, FALSE_ALARMS)))
         for _ in range(arguments.repeats):
             for fault in [(), *FAULTS]:
                 durations[fault].append(run_round(cluster, sites, generator, *fault))

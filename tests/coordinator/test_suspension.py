@@ -7,6 +7,7 @@ import pytest
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.workers import Command, Fold, WorkerInfo, WorkerReport
+from blockfed.server.coordinator.rules.failure_policy import Fault
 from blockfed.server.coordinator.workers.pool import WorkerPool
 from blockfed.server.coordinator.workers.stragglers import StragglerDetector
 from tests.virtual_time import run_in_virtual_time
@@ -167,7 +168,7 @@ def test_last_machine_is_suspended_if_it_cannot_copy_from_a_suspended_one():
     async def fail_copy():
         pool, workers = create_pool(timeout=6)
         for name in "bc":
-            pool.suspend_machine(name, "a broken link", min_seconds=300)
+            pool.suspend_machine(name, "a broken link", Fault.STRAGGLER)
         await asyncio.sleep(6)
 
         pool.report_link_failure("a", "b", "a broken link")

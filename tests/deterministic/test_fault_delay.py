@@ -1,4 +1,4 @@
-"""With the default timeouts, one machine's fault at any step delays the rounds by at most 10 s."""
+"""With the default timeouts, one machine's fault at any step delays the rounds by at most 5 s."""
 
 import asyncio
 
@@ -12,7 +12,7 @@ from tests.deterministic import workload
 from tests.deterministic.store import BATCH_STEP, STATE_STEP, SimulatedStore
 from tests.deterministic.test_regressions import connect_operator, delay_next_request, run_scenario
 
-MAX_DELAY_SECONDS = 10
+MAX_DELAY_SECONDS = {"worker": 5, "leader": 5, "follower": 5}
 FAULT_SECONDS = 30
 STEPS = (
     sites.STAGE_CHUNKS.path,
@@ -45,7 +45,8 @@ async def measure_rounds(simulation, step, inject_fault):
 
 @pytest.mark.parametrize("step", STEPS)
 @pytest.mark.parametrize(
-    ("role", "fault"), [("worker", "cut_power"), ("worker", "pause_node"), ("leader", "pause_node")]
+    ("role", "fault"),
+    [("worker", "cut_power"), *((role, "pause_node") for role in MAX_DELAY_SECONDS)],
 )
 def test_fault_adds_at_most_the_target_delay(role, fault, step, monkeypatch):
     monkeypatch.setattr(workload, "MAX_TRAINING_SECONDS", 0.1)
@@ -57,10 +58,13 @@ def test_fault_adds_at_most_the_target_delay(role, fault, step, monkeypatch):
         values = {"rounds.close_when_complete": True, "rounds.duration_seconds": 600}
         await connect_operator(simulation).call(CHANGE_SETTINGS, SettingsChange(values=values))
         await simulation.wait_for_progress()
-        node = cluster.find_leader() if role == "leader" else cluster.workers[0]
+        leader = cluster.find_leader()
+        follower = next(node for node in cluster.replicas if node is not leader)
+        nodes = {"leader": leader, "follower": follower, "worker": cluster.workers[0]}
 
         def inject_fault():
-            getattr(simulation.injector, fault)(node, FAULT_SECONDS)
+            for name in role.split("+"):
+                getattr(simulation.injector, fault)(nodes[name], FAULT_SECONDS)
 
         durations.append(await measure_rounds(simulation, step, lambda: None))
         durations.append(await measure_rounds(simulation, step, inject_fault))
@@ -68,7 +72,7 @@ def test_fault_adds_at_most_the_target_delay(role, fault, step, monkeypatch):
         await connect_operator(simulation).call(CHANGE_SETTINGS, SettingsChange(values=values))
 
     run_scenario(scenario)
-    assert durations[1] - durations[0] <= MAX_DELAY_SECONDS
+    assert durations[1] - durations[0] <= MAX_DELAY_SECONDS[role]
 
 
 def test_new_leader_offers_the_workers_before_its_first_assignment():

@@ -9,6 +9,7 @@ from blockfed.protocol import operators, workers
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import POLL_SECONDS, STAGE_CHUNKS, SubmitRequest, UpdateState
 from blockfed.server.coordinator.api import persistence
+from blockfed.server.coordinator.rules.failure_policy import Suspension
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.updates.submission import _advance_upload
 from tests.deterministic import cluster
@@ -392,7 +393,8 @@ def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
     async def scenario(simulation):
         number, context = await accept_all_sites(simulation), get_context(simulation)
         suspended, serving = context.state_store.placement.workers
-        context.group.pool.suspend_machine(suspended.worker_id, "a crash loop", min_seconds=600)
+        member = context.group.pool.members[suspended.worker_id]
+        context.group.pool._suspend_members([member], "a crash loop", min_seconds=600)
         await simulation.wait_until(
             lambda: context.group.assignment.placement.workers == (serving,), "one machine serves"
         )
@@ -472,7 +474,9 @@ def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
         await accept_all_sites(simulation)
         (serving,) = context.state_store.placement.workers
         (suspended_id,) = context.group.pool.members.keys() - {serving.worker_id}
-        context.group.pool._suspensions[suspended_id] = simulation.scheduler.now + 10**6, 600
+        context.group.pool._suspensions[suspended_id] = Suspension(
+            simulation.scheduler.now + 10**6, 600
+        )
         started_at = simulation.scheduler.now
 
         await assert_sites_persist(simulation)
@@ -510,7 +514,7 @@ def test_leader_learns_of_the_drain_of_a_suspended_worker():
         await accept_all_sites(simulation)
         context, node = get_context(simulation), simulation.cluster.workers[0]
         member = context.group.pool.members[node.service.info.worker_id]
-        context.group.pool.suspend_machine(member.info.worker_id, "a crash loop", min_seconds=600)
+        context.group.pool._suspend_members([member], "a crash loop", min_seconds=600)
         await asyncio.sleep(10)
         report = member.report
         while member.report is report:  # the next reconcile is then a second away

@@ -1,7 +1,10 @@
 """Reports how much of a transfer is complete."""
 
+import asyncio
 import threading
 from collections.abc import Callable
+
+STALL_SAMPLE_COUNT = 4
 
 ProgressCallback = Callable[[int, int], None]  # (completed bytes, total bytes)
 
@@ -19,6 +22,14 @@ class Progress:
     def reset_count(self) -> None:
         with self._lock:
             self.completed_bytes, self._chunk_indexes = 0, set()
+
+    async def wait_for_stall(self, seconds: float) -> None:
+        """Return once no byte has been added for `seconds`."""
+        completed_bytes, equal_count = self.completed_bytes, 0
+        while equal_count < STALL_SAMPLE_COUNT:
+            await asyncio.sleep(seconds / STALL_SAMPLE_COUNT)
+            previous_bytes, completed_bytes = completed_bytes, self.completed_bytes
+            equal_count = equal_count + 1 if completed_bytes == previous_bytes else 0
 
     def add_chunk(self, index: int, size: int) -> None:
         """Count a chunk once, although another stream repeats the chunks of a failed one."""

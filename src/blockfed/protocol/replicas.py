@@ -14,6 +14,8 @@ from blockfed.protocol.sites import ChunkIndexes, Routing, SequenceId
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
 from blockfed.protocol.workers import LastBatchIds, WorkerInfo
 
+RECONCILE_TIMEOUT_SECONDS = 2  # without a reconcile, a worker then registers with every replica
+
 
 class VoteRequest(Record):
     sequence_id: Annotated[SequenceId, Field(alias="stamp")]

@@ -192,6 +192,7 @@ class LeaderContext(LeaderTerm):
 
     def set_assignment(self, new: Assignment | None) -> None:
         old, self.group.assignment = self.group.assignment, new
+        self.group.assignment_signal.notify()
         # These sites were on time, but may now have to resend the chunks that moved.
         uploads = {i: u for i, u in self.uploads.by_upload_id.items() if u.completion or u.group}
         self.uploads.record_progress(uploads, now := get_monotonic_time())

@@ -79,9 +79,10 @@ class RoundScheduler:
     async def _recover_uploads(self) -> None:
         """Learn from the previous placement's workers which uploads are in progress."""
         context, placement = self._context, self._context.state_store.placement
-        context.group.pool.register_workers(placement.workers if placement else ())
+        for worker in placement.workers if placement else ():
+            context.group.pool.register_workers([worker], context.prober.measure_silence(worker))
         await context.scheduler_signal.wait_until(
-            lambda: all(member.report for member in context.group.pool.members.values()),
+            lambda: all(m.report or m.is_suspect for m in context.group.pool.members.values()),
             2 * context.federation.cluster.worker_timeout_seconds,
         )
         for upload in list(context.uploads.by_site.values()):  # its grant may have been withdrawn

@@ -4,15 +4,19 @@ import math
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.replicas import RECONCILE_TIMEOUT_SECONDS
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.sites import Grant, SequenceId
 from blockfed.protocol.witnesses import Attestation
-from blockfed.protocol.workers import Command, Reconcile, ShardCommand, WorkerInfo
+from blockfed.protocol.workers import (
+    Command,
+    Reconcile,
+    ShardCommand,
+    WorkerInfo,
+)
 from blockfed.security.grants import is_grant_authentic
 from blockfed.security.revocation import check_revocation
 from blockfed.server.worker.shard import Shard
-
-RECONCILE_TIMEOUT_SECONDS = 2  # without a reconcile, after which the worker registers again
 
 
 class WorkerState:

@@ -239,19 +239,17 @@ class UpdateSender:
             declaration=self._source.declaration, upload_bytes_per_second=self.bytes_per_second
         )
         while True:
-            sent_bytes = self._progress.completed_bytes
-            await asyncio.sleep(STALL_CHECK_SECONDS * self._leader.load_factor)
-            if self._progress.completed_bytes == sent_bytes:
-                timeout = STALL_CHECK_TIMEOUT_SECONDS * self._leader.load_factor
-                status = await self._leader.call(
-                    SUBMIT_UPDATE, request, timeout, self._authorize_request
-                )
-                new_plan = status.plan or plan
-                if new_plan.routing != plan.routing:
-                    return
-                if new_plan.grant != plan.grant:  # every grant may expire before a stream's timeout
-                    unreachable.extend(dict.fromkeys(open_streams.copy().values()))
-                    return
+            await self._progress.wait_for_stall(STALL_CHECK_SECONDS * self._leader.load_factor)
+            timeout = STALL_CHECK_TIMEOUT_SECONDS * self._leader.load_factor
+            status = await self._leader.call(
+                SUBMIT_UPDATE, request, timeout, self._authorize_request
+            )
+            new_plan = status.plan or plan
+            if new_plan.routing != plan.routing:
+                return
+            if new_plan.grant != plan.grant:  # every grant may expire before a stream's timeout
+                unreachable.extend(dict.fromkeys(open_streams.copy().values()))
+                return
 
     async def _send_chunks(
         self,

@@ -28,7 +28,9 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
     deadline = get_monotonic_time() + request.poll_seconds
     if request.unreachable_workers:
         await _wait_for_replacement(context, site.name, request.unreachable_workers)
-        site = await context.get_enrolled_site(peer)
+    elif not (request.wait_while or request.completion):  # as in the stall check of an upload
+        await context.group.wait_for_replacement()
+    site = await context.get_enrolled_site(peer)
     may_await_grant = True
     while True:
         status = await advance_update(context, site, request)

@@ -41,6 +41,8 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
     record = await _wait_for_record(context, request)
     if request.number is not None:
         record = await state_store.read_retained_version(request.number)
+        if record.digest == request.known_digest:  # as in the stall check of a download
+            await context.group.wait_for_replacement()
     poll_seconds = choose_poll_seconds(len(state_store.sites))
     if record is None:
         return VersionOffer(poll_seconds=poll_seconds)

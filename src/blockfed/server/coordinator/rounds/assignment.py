@@ -98,7 +98,9 @@ async def _locate_accumulators(context: LeaderContext) -> Holders | None:
     indexes = [
         chunk.index for chunk in context.layout.get_trainable_chunks(open_round.last_batch_ids)
     ]
-    holders = await _list_holders(context) if indexes else {}
+    holders = await _list_holders(context, omits_suspects=True) if indexes else {}
+    if len(holders) < len(indexes):  # a suspicion never voids a round
+        holders = await _list_holders(context)
     if len(holders) == len(indexes):
         return holders
     follower, _ = await asyncio.gather(
@@ -112,7 +114,7 @@ async def _locate_accumulators(context: LeaderContext) -> Holders | None:
     return None
 
 
-async def _list_holders(context: LeaderContext) -> Holders:
+async def _list_holders(context: LeaderContext, *, omits_suspects: bool = False) -> Holders:
     last_batch_ids = context.state_store.round.last_batch_ids
     holders: dict[int, list[WorkerInfo]] = defaultdict(list)
 
@@ -124,7 +126,10 @@ async def _list_holders(context: LeaderContext) -> Holders:
         )
         timeout = context.federation.cluster.worker_timeout_seconds
         try:
-            reply = await context.group.pool.send_command(LIST_ACCUMULATORS, command, timeout)
+            reply = await context.group.pool.abort_on_suspicion(
+                [worker.worker_id] if omits_suspects else [],
+                context.group.pool.send_command(LIST_ACCUMULATORS, command, timeout),
+            )
         except RequestError:
             return
         for chunk_index in reply.chunk_indexes:

@@ -122,7 +122,11 @@ async def store_candidate(
         routing=None if record.manifest.new_extension else context.group.routing,
         is_early=is_early,
     )
-    return await collect_votes(context.network, context.replicas, request)
+    assignment = context.group.assignment if record.ledger.blocks else None  # made the new chunks
+    return await context.group.pool.abort_on_suspicion(
+        assignment.placement.worker_ids if assignment else (),
+        collect_votes(context.network, context.replicas, request),
+    )
 
 
 async def commit_candidate(

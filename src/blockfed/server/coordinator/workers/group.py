@@ -19,6 +19,7 @@ MIN_COMMAND_BYTES_PER_SECOND = 20e6
 # Before accumulators that cannot be copied count as lost. Each machine adds one, as each attempt
 # may suspend only one.
 MAX_ASSIGNMENT_ATTEMPTS = 5
+MAX_REPLY_DELAY_SECONDS = 2  # below the timeout of a site's stall check
 
 
 @dataclass(frozen=True)
@@ -37,6 +38,7 @@ class WorkerGroup:
         self.assignment: Assignment | None = None
         self.open_batch_id: SequenceId | None = None
         self.admission_signal = Signal()  # an upload may be admissible
+        self.assignment_signal = Signal()  # `assignment` has changed
         self.eligible_at = get_monotonic_time()  # when a worker was last known to be eligible
         self.assignment_attempt_count = 0  # since the last success
         self._is_assignment_valid = False
@@ -48,6 +50,15 @@ class WorkerGroup:
     def is_assigned_to(self, worker_ids: set[str]) -> bool:
         assignment = self.assignment if self._is_assignment_valid else None
         return assignment is not None and assignment.placement.worker_ids == worker_ids
+
+    async def wait_for_replacement(self) -> None:
+        """Delay the reply to a stalled site while a worker of its routing does not answer."""
+
+        def is_routing_usable() -> bool:
+            worker_ids = self.assignment.placement.worker_ids if self.assignment else ()
+            return bool(worker_ids) and all(map(self.pool.is_answering, worker_ids))
+
+        await self.assignment_signal.wait_until(is_routing_usable, MAX_REPLY_DELAY_SECONDS)
 
     def may_copy_accumulators(self) -> bool:
         machine_count = len({member.info.machine for member in self.pool.members.values()})

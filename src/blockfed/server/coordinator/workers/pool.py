@@ -2,11 +2,11 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, NoReturn
 
-from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_first
+from blockfed.concurrency import Result, Signal, get_monotonic_time, run_all, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.workers import (
@@ -17,20 +17,25 @@ from blockfed.protocol.workers import (
     WorkerInfo,
     WorkerReport,
 )
+from blockfed.server.coordinator.rules.failure_policy import (
+    FIRST_SUSPENSION_SECONDS,
+    MAX_SUSPENSION_SECONDS,
+    Evidence,
+    Fault,
+    Suspension,
+    Verdict,
+    can_stage_update,
+    compute_suspension,
+    judge_workers,
+)
 from blockfed.server.coordinator.workers.link_history import LinkHistory
 from blockfed.server.coordinator.workers.stragglers import StragglerDetector
 
 RECONCILE_INTERVAL_SECONDS = 1
 RETRY_INTERVAL_SECONDS = 0.2
-MIN_SUSPENSION_SECONDS = 5
-# Only sites can tell that such a worker is still unreachable, at the cost of a timeout for all.
-MIN_REPORTED_SUSPENSION_SECONDS = 60
-MIN_MACHINE_SUSPENSION_SECONDS = 20  # longer than the timeout that each new attempt costs
-MAX_SUSPENSION_SECONDS = 600
+CHECKS_PER_TIMEOUT = 40
 MIN_REPORTING_SITES = 2
-MIN_STRAGGLER_SUSPENSION_SECONDS = 150  # longer than the rest of a round's transfers
 CRASH_LOOP_RESTART_COUNT = 3
-MIN_CRASH_LOOP_SUSPENSION_SECONDS = 30
 MAX_DRAIN_LOOP_SECONDS = 180  # between two starts; a later one after a drain was planned
 LATENCY_SMOOTHING = 0.1
 
@@ -38,9 +43,8 @@ logger = logging.getLogger(__name__)
 
 
 @dataclass(eq=False)
-class WorkerEntry:
-    info: WorkerInfo
-    report: WorkerReport | None = None  # None until its first reply
+class WorkerEntry(Evidence):
+    is_waiting: bool = False  # for the answer to a reconcile
     # The last time that it reported a chunk from or to a site. It starts at the registration,
     # because sites' first reports may concern the previous process at this address.
     active_at: float = field(default_factory=get_monotonic_time)
@@ -70,11 +74,11 @@ class _ProcessStart(NamedTuple):
     @property
     def stable_seconds(self) -> float:
         """The uptime after which a crash loop counts as ended."""
-        return max(2 * self.previous_interval, MIN_CRASH_LOOP_SUSPENSION_SECONDS)
+        return max(2 * self.previous_interval, FIRST_SUSPENSION_SECONDS[Fault.CRASH_LOOP])
 
 
 class WorkerPool:
-    """A worker is a member while it answers. A suspended one only serves its accumulators."""
+    """Collects the evidence for `judge_workers`. A worker is a member until it is lost."""
 
     def __init__(
         self,
@@ -97,7 +101,8 @@ class WorkerPool:
         self._new_members: asyncio.Queue[WorkerEntry] = asyncio.Queue()
         self._generation = 0  # of the state that a reconcile carries
         self._generation_changed = Signal()
-        self._suspensions: dict[str, tuple[float, float]] = {}  # by worker ID: (end, duration)
+        self._suspensions: dict[str, Suspension] = {}  # by worker ID
+        self._suspects_changed = Signal()
         self._link_failures: dict[frozenset[str], _LinkFailure] = {}  # by pair of machines
         self._link_history = LinkHistory(2 * MAX_SUSPENSION_SECONDS)
         self._process_starts: dict[Address, _ProcessStart] = {}
@@ -105,13 +110,16 @@ class WorkerPool:
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._measure_silences())
             while True:
                 tasks.create_task(self._monitor_member(await self._new_members.get()))
 
-    def register_workers(self, workers: Iterable[WorkerInfo]) -> None:
+    def register_workers(self, workers: Iterable[WorkerInfo], silent_seconds: float = 0) -> None:
         for info in workers:
             if info.worker_id not in self.members:
-                self.members[info.worker_id] = member = WorkerEntry(info)
+                self.members[info.worker_id] = member = WorkerEntry(
+                    info, silent_seconds=silent_seconds
+                )
                 self._new_members.put_nowait(member)
                 self._record_process_start(member)
 
@@ -126,24 +134,28 @@ class WorkerPool:
         return any(m.report and not m.report.is_draining for m in self.members.values())
 
     def list_eligible_workers(self) -> list[WorkerInfo]:
-        """Return the workers that should own chunks. Suspended ones serve if no other can.
-
-        Those without a usable disk serve, from memory, if they are on most of the nodes.
-        Those whose staging budgets are below one update serve if all are.
-        """
-        now = get_monotonic_time()
-        workers = [m.info for m in self.members.values() if m.report and not m.report.is_draining]
-        workers = list(filter(self.can_stage_update, workers)) or workers
-        healthy = [w for w in workers if self._suspensions.get(w.worker_id, (0, 0))[0] <= now]
-        workers = healthy or workers
-        diskless_nodes = {w.address.node for w in workers if not self.has_usable_disk(w)}
-        if 2 * len(diskless_nodes) > len({worker.address.node for worker in workers}):
-            return workers
-        return list(filter(self.has_usable_disk, workers))
+        verdicts = self._judge_members().items()
+        return [member.info for member, verdict in verdicts if verdict is Verdict.ELIGIBLE]
 
     def can_stage_update(self, worker: WorkerInfo) -> bool:
-        """A worker checks this at its start, but knows only the initial model and encoding."""
-        return worker.memory_bytes + worker.disk_bytes >= self.update_bytes
+        return can_stage_update(worker, self.update_bytes)
+
+    def is_answering(self, worker_id: str) -> bool:
+        member = self.members.get(worker_id)
+        return member is not None and not member.is_overdue(self._timeout)
+
+    async def abort_on_suspicion(
+        self, worker_ids: Iterable[str], awaitable: Awaitable[Result]
+    ) -> Result:
+        """Return the result of `awaitable`, or raise once one of the workers is a suspect."""
+        members = list(filter(None, map(self.members.get, worker_ids)))
+
+        async def raise_on_suspicion() -> NoReturn:
+            await self._suspects_changed.wait_until(lambda: any(m.is_suspect for m in members))
+            address = next(member.info.address for member in members if member.is_suspect)
+            raise RequestError(ErrorCode.UNREACHABLE, f"worker {address} does not answer")
+
+        return await run_until_first(awaitable, raise_on_suspicion())
 
     def list_crash_looping_nodes(self) -> list[str]:
         now = get_monotonic_time()
@@ -167,7 +179,7 @@ class WorkerPool:
     async def send_commands(
         self, endpoint: Call[AnyCommand, Reply], commands: Sequence[AnyCommand], timeout: float
     ) -> list[Reply]:
-        """Return all replies, or raise once any of the workers fails or is lost.
+        """Return all replies, or raise once any of the workers fails, is a suspect or is lost.
 
         That includes one that has replied, because the others may still wait for it as a peer.
         """
@@ -179,8 +191,11 @@ class WorkerPool:
             return reply
 
         members = filter(None, (self.members.get(command.worker_id) for command in commands))
-        replies = await run_until_first(
-            run_all(map(send_timed_command, commands)), *map(self._raise_when_lost, members)
+        replies = await self.abort_on_suspicion(
+            (command.worker_id for command in commands),
+            run_until_first(
+                run_all(map(send_timed_command, commands)), *map(self._raise_when_lost, members)
+            ),
         )
         if any(isinstance(command, Fold) for command in commands):  # each has reached its backup
             self._link_history.record_success(latencies)
@@ -204,7 +219,7 @@ class WorkerPool:
                 detail = f"worker {member.info.address}: {error.detail}"
                 raise RequestError(error.code, detail, node=command.worker_id) from None
             elif error.code is not ErrorCode.MISSING_STATE:
-                self._suspend_members([member], str(error))
+                self._suspend_members([member], str(error), Fault.FAILED_COMMAND)
             raise
 
     def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
@@ -218,7 +233,7 @@ class WorkerPool:
             is_idle = get_monotonic_time() - member.active_at > self._timeout
             if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
                 cause = f"unreachable for {len(member.reporting_sites)} sites"
-                self._suspend_members([member], cause, MIN_REPORTED_SUSPENSION_SECONDS)
+                self._suspend_members([member], cause, Fault.REPORTED_UNREACHABLE)
 
     def report_link_failure(
         self,
@@ -227,7 +242,7 @@ class WorkerPool:
         cause: str,
         *,
         is_callee_needed: bool = False,
-        min_seconds: float = MIN_SUSPENSION_SECONDS,
+        fault: Fault = Fault.FAILED_COMMAND,
     ) -> None:
         """Suspend one end of a broken link: the one that has been part of more of them.
 
@@ -248,13 +263,13 @@ class WorkerPool:
             other_end = callee if end is caller else caller
             if self._link_history.is_isolated(end.info.machine, other_end.info.machine):
                 if any(worker.machine == end.info.machine for worker in eligible_workers):
-                    self.suspend_machine(end.info.worker_id, cause, min_seconds)
+                    self.suspend_machine(end.info.worker_id, cause, fault)
                 return
-        ends_at, duration = self._suspensions.get(callee_id, (now, 0))
+        ends_at, duration = self._suspensions.get(callee_id, Suspension())
         is_source_suspended = ends_at - duration + self._timeout / 2 < now < ends_at
         is_last_machine = {worker.machine for worker in eligible_workers} == {caller.info.machine}
         if is_source_suspended and is_last_machine and callee.info.machine != caller.info.machine:
-            self.suspend_machine(caller_id, cause, min_seconds)  # the others then serve again
+            self.suspend_machine(caller_id, cause, fault)  # the others then serve again
             return
         if any(end.info not in eligible_workers for end in ends):
             return  # a concurrent failure has removed this link
@@ -271,15 +286,15 @@ class WorkerPool:
         )
         self._link_failures[machines] = _LinkFailure(now, worker_id, is_repeated)
         if is_repeated:
-            self.suspend_machine(worker_id, cause, min_seconds)
+            self.suspend_machine(worker_id, cause, fault)
         else:
-            self._suspend_members([member], cause, min_seconds)
+            self._suspend_members([member], cause, fault)
 
-    def suspend_machine(self, worker_id: str, cause: str, min_seconds: float = 0) -> None:
+    def suspend_machine(self, worker_id: str, cause: str, *faults: Fault) -> None:
         """Suspend every process on the machine of worker `worker_id`."""
         if member := self.members.get(worker_id):
             members = [m for m in self.members.values() if m.info.machine == member.info.machine]
-            self._suspend_members(members, cause, max(min_seconds, MIN_MACHINE_SUSPENSION_SECONDS))
+            self._suspend_members(members, cause, Fault.FAILED_MACHINE, *faults)
 
     def _record_process_start(self, member: WorkerEntry) -> None:
         """Suspend a process in a crash loop until it has run longer than the previous one.
@@ -300,13 +315,36 @@ class WorkerPool:
         )
         if restart_count >= CRASH_LOOP_RESTART_COUNT and self._has_staged_chunks():
             cause = f"it has restarted {restart_count} times in quick succession"
-            self._suspend_members(
-                [member], cause, self._process_starts[info.address].stable_seconds
-            )
+            seconds = self._process_starts[info.address].stable_seconds
+            self._suspend_members([member], cause, Fault.CRASH_LOOP, min_seconds=seconds)
 
     def _has_staged_chunks(self) -> bool:
         reports = (member.report for member in self.members.values() if member.report)
         return any(report.staged_memory_bytes or report.staged_disk_bytes for report in reports)
+
+    def _judge_members(self) -> dict[Evidence, Verdict]:
+        members, now = self.members.values(), get_monotonic_time()
+        return judge_workers(members, self._suspensions, self.update_bytes, self._timeout, now)
+
+    async def _measure_silences(self) -> NoReturn:
+        """A late check adds no more than a timely one, because an answer may be unread."""
+        interval = self._timeout / CHECKS_PER_TIMEOUT
+        while True:
+            await asyncio.sleep(interval)
+            for member in self.members.values():
+                member.advance_time(interval, is_waiting=member.is_waiting)
+            if not all(map(self.is_answering, self.members)):
+                self._update_suspects()
+
+    def _update_suspects(self) -> None:
+        for member, verdict in self._judge_members().items():
+            if member.is_suspect != (verdict is Verdict.SUSPECT):
+                member.is_suspect = not member.is_suspect
+                if member.is_suspect:
+                    message = "worker %s is a suspect: it has not answered for %.1f s"
+                    logger.warning(message, member.info.address, member.silent_seconds)
+                self._suspects_changed.notify()
+                self._on_change()
 
     async def _monitor_member(self, member: WorkerEntry) -> None:
         answered_at = get_monotonic_time()
@@ -316,6 +354,7 @@ class WorkerPool:
             if member.info.credential_id in command.revoked_credentials:
                 self._remove_member(member, RequestError(ErrorCode.FORBIDDEN, "it is revoked"))
                 return
+            member.is_waiting = True
             try:
                 report = await self._network.call(
                     member.info.address, RECONCILE, command, self._timeout
@@ -331,9 +370,18 @@ class WorkerPool:
             member.reconcile_seconds += LATENCY_SMOOTHING * (
                 answered_at - sent_at - member.reconcile_seconds
             )
+            self._record_answer(member)
             self._handle_report(member, report)
             if generation == self._generation:
                 await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
+
+    def _record_answer(self, member: WorkerEntry) -> None:
+        was_suspect, member.is_waiting = member.is_suspect, False
+        if fault := member.record_answer(self.members.values(), self._timeout):
+            self._suspend_members([member], "it pauses repeatedly", fault)
+        if was_suspect:
+            self._suspects_changed.notify()
+            self._on_change()
 
     def _handle_report(self, member: WorkerEntry, report: WorkerReport) -> None:
         previous, member.report = member.report, report
@@ -346,7 +394,7 @@ class WorkerPool:
         if mirror_id := report.unreachable_mirror_id:
             cause = f"{member.info.address} cannot reach the mirror of its persisted chunks"
             self.report_link_failure(
-                member.info.worker_id, mirror_id, cause, min_seconds=MIN_REPORTED_SUSPENSION_SECONDS
+                member.info.worker_id, mirror_id, cause, fault=Fault.REPORTED_UNREACHABLE
             )
         if (
             previous is None
@@ -359,6 +407,7 @@ class WorkerPool:
         logger.warning("worker %s is lost: %s", member.info.address, error)
         del self.members[member.info.worker_id]
         member.lost.set()
+        self._update_suspects()
         self._on_loss(member.info)
         self._on_change()
 
@@ -371,32 +420,31 @@ class WorkerPool:
             if not set(members).issubset(suspects):  # else its whole machine is slow
                 members = [member]
             cause = "it is much slower than the other workers"
-            self._suspend_members(members, cause, MIN_STRAGGLER_SUSPENSION_SECONDS)
+            self._suspend_members(members, cause, Fault.STRAGGLER)
 
     def _suspend_members(
-        self,
-        members: Sequence[WorkerEntry],
-        cause: str,
-        min_seconds: float = MIN_SUSPENSION_SECONDS,
+        self, members: Sequence[WorkerEntry], cause: str, *faults: Fault, min_seconds: float = 0
     ) -> None:
         now, worker_ids = get_monotonic_time(), {member.info.worker_id for member in members}
-        self._suspensions = {
-            key: (end, duration)
-            for key, (end, duration) in self._suspensions.items()
-            if now < end + MAX_SUSPENSION_SECONDS
+        self._suspensions = suspensions = {
+            key: s
+            for key, s in self._suspensions.items()
+            if now < s.ends_at + MAX_SUSPENSION_SECONDS
         }
-        previous = [self._suspensions.get(worker_id, (now, 0)) for worker_id in worker_ids]
-        if all(now < end for end, _ in previous):
+        previous = [suspensions.get(worker_id, Suspension()) for worker_id in worker_ids]
+        if not (new := compute_suspension(faults, previous, self._timeout, now, min_seconds)):
             return
-        duration = min(max(4 * max(d for _, d in previous), min_seconds), MAX_SUSPENSION_SECONDS)
         eligible_ids = {worker.worker_id for worker in self.list_eligible_workers()}
         if eligible_ids and eligible_ids <= worker_ids:  # the others replace the last workers
-            self._suspensions = {key: (now, d) for key, (_, d) in self._suspensions.items()}
+            self._suspensions = {key: s._replace(ends_at=now) for key, s in suspensions.items()}
         for member in members:
             logger.warning(
-                "worker %s is suspended for %g s: %s", member.info.address, duration, cause
+                "worker %s is suspended for %g s: %s",
+                member.info.address,
+                new.duration_seconds,
+                cause,
             )
-            self._suspensions[member.info.worker_id] = (now + duration, duration)
+            self._suspensions[member.info.worker_id] = new
             member.reporting_sites.clear()
         self._on_change()
 

@@ -1,4 +1,4 @@
-"""Asks the followers for workers' state that the leader cannot find, so that one of them leads."""
+"""What a follower knows of the workers, for its own term or for a leader that cannot reach them."""
 
 import logging
 from collections.abc import Collection, Sequence
@@ -7,7 +7,7 @@ from typing import TypeVar
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.persistence import LIST_PERSISTED, ListPersisted
-from blockfed.protocol.replicas import PROBE_WORKERS, WorkerProbe
+from blockfed.protocol.replicas import PROBE_WORKERS, RECONCILE_TIMEOUT_SECONDS, WorkerProbe
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Request
 from blockfed.protocol.sites import ChunkIndexes
 from blockfed.protocol.workers import LIST_ACCUMULATORS, ListAccumulators, WorkerInfo
@@ -34,15 +34,29 @@ class WorkerProber:
         self._election = election
         # By worker ID, oldest first. A worker without a leader registers with every replica.
         self._registrations: dict[str, tuple[WorkerInfo, float]] = {}
+        self._first_registered_at = 0.0  # since the workers last had a leader
         self._resigned_round_number = 0
         self._resignation_count = 0
 
     def record_registration(self, peer: Peer, worker: WorkerInfo) -> None:
         self._expire_registrations()
         if worker.address.node == peer.name:
+            if not self._registrations:
+                self._first_registered_at = get_monotonic_time()
             self._registrations.pop(worker.worker_id, None)
             worker = worker.replace(protocol_version=peer.protocol_version)
             self._registrations[worker.worker_id] = worker, get_monotonic_time()
+
+    def measure_silence(self, worker: WorkerInfo) -> float:
+        """Return the seconds for which other workers have registered, but `worker` has not."""
+        self._expire_registrations()
+        if not self._registrations:
+            return 0
+        _, last_time = next(reversed(self._registrations.values()))
+        _, own_time = self._registrations.get(
+            worker.worker_id, (worker, self._first_registered_at - RECONCILE_TIMEOUT_SECONDS)
+        )
+        return last_time - own_time
 
     async def list_reachable_chunks(self, _: Peer, probe: WorkerProbe) -> ChunkIndexes:
         """Return the chunks that this replica would find as the leader."""
