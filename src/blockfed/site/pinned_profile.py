@@ -17,7 +17,7 @@ from blockfed.model.schema import Schema, SchemaExtension, format_names
 from blockfed.site.highest_version import read_highest_version
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.storage.files import hold_file_lock
-from blockfed.storage.records import read_record, write_record
+from blockfed.storage.records import has_record, read_record, write_record
 
 PROFILE_FILE_NAME = "profile.json"
 COPY_FILE_NAME = "profile-copy.json"
@@ -68,7 +68,7 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
         pinned_schema=layout.initial_schema, extensions=layout.extensions, **fields
     )
     paths = site_directory / COPY_FILE_NAME, path  # in the order of their writes
-    if all(x.exists() for x in paths) and read_record(path, _StoredProfile) == received:
+    if all(x.exists() for x in paths) and has_record(path, received):
         return
     with hold_file_lock(path.with_suffix(".lock")):
         seen = read_highest_version(site_directory)
@@ -79,15 +79,14 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
                 "comparison; check its private blocks with a dry run",
                 path,
             )
-        stored = stored or received
-        if changed_blocks := _find_changed_blocks(stored, layout.schema):
+        if stored and (changed_blocks := _find_changed_blocks(stored, layout.schema)):
             raise SchemaChangeError(
                 f"the servers' schema changes the blocks {format_names(changed_blocks)}, which "
                 f"{path} pins; nothing was sent. A federation can only append blocks, so ask the "
                 "operator for the cause. To accept the new schema, delete that file and "
                 f"{COPY_FILE_NAME}"
             )
-        extensions = layout.extensions
+        stored, extensions = stored or received, layout.extensions
         # Another process may have pinned an extension that this one has not received yet.
         if extensions == stored.extensions[: len(extensions)]:
             extensions = stored.extensions

@@ -23,4 +23,16 @@ def read_record(path: Path, record_type: type[AnyRecord]) -> AnyRecord:
 
 
 def write_record(path: Path, record: Record) -> None:
-    write_file_durably(path, f"{record.model_dump_json(indent=2)}\n".encode())
+    write_file_durably(path, _format_record(record))
+
+
+def has_record(path: Path, record: Record) -> bool:
+    """Return whether `write_record` would change nothing. This is faster than `read_record`."""
+    try:
+        return path.read_bytes() == _format_record(record)
+    except OSError:
+        return False
+
+
+def _format_record(record: Record) -> bytes:
+    return f"{record.model_dump_json(indent=2)}\n".encode()
