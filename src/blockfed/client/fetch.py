@@ -88,10 +88,6 @@ class ChunkSink(BaseReader, Protocol):
     async def store_chunk(self, chunk: Chunk, payload: memoryview) -> None:
         """Keep a chunk whose content has been verified."""
 
-    def is_base_verified(self, chunk: Chunk) -> bool:
-        """Return whether this process has verified the last result of `read_base` for `chunk`."""
-        return False
-
 
 @dataclass(frozen=True)
 class _Offer:
@@ -339,7 +335,6 @@ class VersionFetcher:
                     store_chunks,
                     use_replicas=sources.use_replicas,
                     routing=routing,
-                    is_base_verified=sink.is_base_verified,
                 )
         finally:
             has_ended = True

@@ -1,9 +1,8 @@
 """Verified downloads of chunks, whole or as steps, for sites, workers and replicas alike."""
 
-import asyncio
 import random
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Container, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, Protocol
@@ -43,6 +42,10 @@ class BaseReader(Protocol):
         """Return the content, unverified. If it is writable, the caller overwrites it."""
         return None
 
+    def is_base_verified(self, chunk: Chunk) -> bool:
+        """Return whether this process has verified the last result of `read_base` for `chunk`."""
+        return False
+
 
 class ChunkDownloader:
     def __init__(
@@ -80,7 +83,7 @@ class ChunkDownloader:
         has costs neither an error nor a timeout while a minority is absent.
         """
         remaining = {digest: Revision(digest, None) for digest in digests}
-        download = _Download(remaining, None, store, (), False, self.timeout)
+        download = _Download(remaining, None, store, self.timeout)
         error = await self._read_replicas(download, len(self._replicas) // 2 + 1)
         if error and remaining:
             raise error
@@ -92,27 +95,20 @@ class ChunkDownloader:
         store: StoreChunk,
         *,
         use_replicas: bool = True,
-        kept_steps: Container[Digest] = (),
-        use_threads: bool = False,
         routing: Routing | None = None,
-        is_base_verified: Callable[[Chunk], bool] | None = None,
     ) -> None:
         """Pass each revision to `store`, verified, from its own source or else from a replica.
 
         It travels as a chain of steps from one of `bases` if that is smaller, and whole if a step
-        or the base then is missing or corrupt. Those of `kept_steps` that arrive are stored too.
-        With `use_threads`, reading a base and adding its steps do not block the event loop.
+        or the base then is missing or corrupt. Over a verified base, the digests of the steps and
+        the checksum of the result replace the digest of the result.
         With `routing`, a chunk's alternates relieve a slow source.
-        If `is_base_verified` holds after `read_base`, the digests of the steps and the checksum of
-        the result replace the digest of the result.
 
         If some remain, raises `not_found` if every replica answered that it lacks them, else the
         last error. With a `ThreadedNetwork`, several threads call `store` at once.
         """
         remaining = {revision.digest: revision for revision in revisions}
-        download = _Download(
-            remaining, bases, store, kept_steps, use_threads, self.timeout, is_base_verified
-        )
+        download = _Download(remaining, bases, store, self.timeout)
         groups: dict[Address, list[Revision]] = defaultdict(list)
         for revision in remaining.values():
             if revision.source:
@@ -164,10 +160,7 @@ class _Download:
     remaining: dict[Digest, Revision]
     bases: BaseReader | None
     store: StoreChunk
-    kept_steps: Container[Digest]
-    use_threads: bool
     timeout: float
-    is_base_verified: Callable[[Chunk], bool] | None = None
 
     async def probe_source(self, address: Address, network: Network) -> None:
         request = ChunkRequest(digests=())
@@ -230,40 +223,27 @@ class _Download:
                     if not claim(revision.digest):
                         return
                     contents.append(await frames.read_payload())
-                    if not revision.steps:
-                        await self._store_whole_chunk(revision, contents.pop())
-                    elif len(contents) == len(revision.steps):
-                        await self._apply_steps(revision, contents)
+                    if len(contents) >= len(revision.steps):
+                        content = self._verify_revision(revision, contents)
+                        contents.clear()
+                        if content is not None and revision.digest in self.remaining:
+                            await self.store(revision.digest, content)
+                            del self.remaining[revision.digest]
+                        del content  # the next chunk reuses its memory, which is still cached
                     if header.index + 1 < len(page) and not claim(page[header.index + 1][0].digest):
                         return  # without waiting for the slow source's next header
 
-    async def _store_whole_chunk(self, revision: Revision, content: memoryview) -> None:
-        if compute_digest(content) == revision.digest:
-            await self._store_revision(revision, content)
-
-    async def _apply_steps(self, revision: Revision, contents: list[memoryview]) -> None:
-        if self.use_threads:
-            result = await asyncio.to_thread(self._rebuild_revision, revision, contents)
-        else:
-            result = self._rebuild_revision(revision, contents)
-        for step, content in zip(revision.steps, contents, strict=True) if self.kept_steps else ():
-            if step.digest in self.kept_steps and compute_digest(content) == step.digest:
-                await self.store(step.digest, content)
-        if result is not None:
-            await self._store_revision(revision, result)
-
-    def _rebuild_revision(
-        self, revision: Revision, contents: list[memoryview]
-    ) -> memoryview | None:
+    def _verify_revision(self, revision: Revision, contents: list[memoryview]) -> memoryview | None:
+        """Return the content of `revision` from its frames, or None if any input is corrupt."""
         (digest, _, chunk, steps, checksum), bases = revision, self.bases
+        if not steps:
+            return contents[0] if compute_digest(contents[0]) == digest else None
         assert bases is not None
         assert chunk is not None
         if (base := bases.read_base(chunk, steps[0].base_digest)) is None:
             return None
         # Verified inputs determine the result, so that its checksum only has to detect accidents.
-        has_verified_inputs = bool(
-            checksum is not None and self.is_base_verified and self.is_base_verified(chunk)
-        )
+        has_verified_inputs = checksum is not None and bases.is_base_verified(chunk)
         payloads = []
         for step, content in zip(steps, contents, strict=True):
             has_verified_inputs = has_verified_inputs and compute_digest(content) == step.digest
@@ -273,8 +253,3 @@ class _Download:
             return has_verified_inputs and compute_chunk_checksum(chunk.index, result) == checksum
 
         return rebuild_chunk(base, payloads, digest, is_intact)
-
-    async def _store_revision(self, revision: Revision, content: memoryview) -> None:
-        if revision.digest in self.remaining:
-            await self.store(revision.digest, content)
-            del self.remaining[revision.digest]
