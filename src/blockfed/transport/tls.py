@@ -31,6 +31,7 @@ RENEWAL_KEY_FILE_NAME = "renewal-key.pem"  # exists while a renewal is incomplet
 KEY_ID_LENGTH = 24
 SERVER_DOMAIN = "blockfed.internal"
 CIPHER_SUITES = b"TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384"  # the faster one first
+SSL_MODE_NO_AUTO_CHAIN = 8  # from OpenSSL's ssl.h
 
 
 def get_server_name(address: Address) -> str:
@@ -185,6 +186,8 @@ def _create_context(
     # No resumption: a resumed session would outlive its certificate's validity.
     context.set_options(SSL.OP_NO_TICKET)
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
+    # Else each handshake verifies its own certificate, to send a root that the peer already has.
+    context.set_mode(SSL_MODE_NO_AUTO_CHAIN)
     context.load_verify_locations(ca_path)
     context.use_certificate(certificate)
     for link in links:
