@@ -1,4 +1,4 @@
-/* The lossless encoding, without the GIL. docs/encodings.md specifies the format, numpy_lossless.py
+/* The lossless encoding, without the GIL. numpy_lossless.py specifies the format and
  * defines the decoder, and journal/lossless-encoding.md explains the design.
  *
  * The decoder accepts arbitrary bytes. Compile with -ffp-contract=off, as for _native.c.

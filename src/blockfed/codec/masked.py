@@ -2,7 +2,21 @@
 
 A site sends `round(weight * value / scale) + mask`. The sum of such payloads, minus the sum of
 their masks, is the weighted sum of the values. A wide payload appends a masked word for each
-value's fraction of a unit. `docs/encodings.md` specifies the format.
+value's fraction of a unit.
+
+- The product `value * float32(weight / scale)` is a float32, and ties round to even. One below 8 is
+  rounded at random instead, without bias, in a buffer and in a parameter whose delta is that small
+  throughout. A worker raises a sum of running variances from 0 to one unit, or if wide to 2^-16.
+- `scale` is `max_value * W / (2^30 - 2^20 - 2^10)`, where `max_value` is `max_delta` or
+  `max_buffer_value` and W is the weight capacity. The subtracted terms cover rounding.
+- The mask is the AES-256-CTR keystream of the update's random seed, from the big-endian counter
+  `chunk_index * 2^32 + 2`.
+- An unmasked sum beyond 2^30 holds the block. A wrong mask of n values passes that check with
+  probability 2^-n.
+- A wide payload's further words are `round((product - units) * 2^16) + mask`, where `units` is the
+  rounded product and the keystream continues. A sum uses them only if every member has sent them.
+- In `wide_chunks`, bit N % 4 of hexadecimal digit N // 4, from the left, stands for chunk N. If it
+  is not empty, every offset in the update's outbox, staging and persisted files is doubled.
 """
 
 from collections.abc import Iterable

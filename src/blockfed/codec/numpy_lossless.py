@@ -1,6 +1,27 @@
 """The definition of the decoder in `_lossless.c`, and its replacement where that is not built.
 
-`docs/encodings.md` specifies the format.
+A delta is the difference of two nearby floats, so its lowest bits are zero. The format stores it in
+fixed point, without those bits. A group is 128 values: 8 rows of 16 lanes, padded with zeros.
+A payload has four sections:
+
+1. A bitmap with one bit for each group, lowest first. A group of zeros has 0, and nothing else.
+2. 70 bytes for each other group: `exponent` (uint8, 35-254), `base_width` (uint8, 3-19), a 2-bit
+   `offset` for each lane (uint32), and for each lane a 4-bit code for each row (uint32). Lane 0 and
+   row 0 are lowest.
+3. A uint32 for each lane: the first 0-31 bits of its stream, then a 1, then zeros.
+4. The rest of the streams, as uint32 words.
+
+Each lane is one stream of bit fields, highest bit first. The values are decoded in order, and a
+lane takes the next word when it lacks the bits for its field. With `width = base_width - offset`,
+a value is `float32(fixed) * 2^(exponent - offset - 158)` for an int32 `fixed`:
+
+    Code  Field bits        Meaning
+    0     0                 0.0
+    1     width             The highest bits of `fixed`. The others are 0.
+    2-14  width + code - 2  The highest bits of `fixed`. The next bit is 1, and the others are 0.
+    15    32                The float32 itself
+
+A payload with a header out of range, or with missing or unused bytes, is malformed.
 """
 
 import numpy as np
