@@ -13,7 +13,7 @@ from torch import nn
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.torch.declarations.declaration import BlockSelector
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 
 BLOCK_COUNT, LAYER_COUNT, WIDTH = 4, 36, 2048
 CHANGES = {

@@ -12,10 +12,10 @@ from torch import nn
 from blockfed.client.version_cache import Version
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.torch.module.binding import ModelBinding
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.optim.weight_copies import TensorWriter
 from blockfed.torch.stale_weights.revert_check import RevertCheck
-from blockfed.torch.tensors.binding import ModelBinding
 
 BLOCK_COUNT = 8
 LAYER_COUNT = 96  # in each block

@@ -49,5 +49,5 @@ def frequent_thread_switches():
 def reset_termination():
     """While an abandoned loop is open, a SIGTERM that one test caught would end later loops."""
     yield
-    if module := sys.modules.get("blockfed.torch.boundaries.termination"):
+    if module := sys.modules.get("blockfed.torch.termination"):
         module.termination.reset_state()

@@ -13,8 +13,8 @@ import torch
 from torch import nn
 
 from blockfed.torch.boundaries.boundary import Boundary
-from blockfed.torch.boundaries.checksums import COLUMN_COUNT, ChecksumReader, _split_evenly
 from blockfed.torch.tensors.arrays import compute_checksum
+from blockfed.torch.tensors.checksums import COLUMN_COUNT, ChecksumReader, _split_evenly
 
 EDITS = {
     "halve": lambda x: x.mul_(0.5),

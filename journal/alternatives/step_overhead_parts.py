@@ -14,12 +14,13 @@ from collections import Counter
 from pathlib import Path
 
 from benchmarks import step_overhead
-from blockfed.torch.boundaries import boundary, checksums
-from blockfed.torch.boundaries.termination import Termination
+from blockfed.torch.boundaries import boundary
+from blockfed.torch.boundaries.optimizer_modes import OptimizerModes
 from blockfed.torch.declarations.gradients import GradientLog
 from blockfed.torch.loops import continuous
-from blockfed.torch.optim.schedule_free import OptimizerModes
 from blockfed.torch.stale_weights import revert_check, tensor_jumps
+from blockfed.torch.tensors import checksums
+from blockfed.torch.termination import Termination
 
 WIDTH, STEP_COUNT, BATCH_SIZE = 384, 150, 64
 PARTS = [

@@ -16,7 +16,7 @@ from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.security.authority import CertificateAuthority
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing import LocalCluster
-from blockfed.torch.tensors.storage import PrivateStore
+from blockfed.torch.boundaries.storage import PrivateStore
 from tests.support import wait_until
 
 TIMEOUT = 120

@@ -7,7 +7,7 @@ from torch.testing import assert_close
 from blockfed.aggregation.evaluation_means import summarize_reports
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.site.updates.rounding import round_base
-from blockfed.torch.tensors.storage import PrivateStore
+from blockfed.torch.boundaries.storage import PrivateStore
 from tests.torch_adapter.models import copy_state
 from tests.torch_adapter.test_shared_site_directory import Process
 

@@ -29,7 +29,7 @@ from blockfed.site.privacy.egress_log import read_log
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, preview_update, write_initial_model
-from blockfed.torch.boundaries.private_saver import PrivateSaver
+from blockfed.torch.loops.private_saver import PrivateSaver
 from blockfed.transport.leader import LeaderClient
 from tests.privacy.dp_support import (
     EXAMPLE_COUNTS,

@@ -11,8 +11,8 @@ from blockfed.model.config import parse_config
 from blockfed.model.schema import Schema, TensorHeader, TensorKind, build_schema
 from blockfed.storage.model_file import ModelFile
 from blockfed.torch import write_initial_model
-from blockfed.torch.tensors.binding import ModelBinding
-from blockfed.torch.tensors.lookup_tables import find_shared_tables
+from blockfed.torch.module.binding import ModelBinding
+from blockfed.torch.module.lookup_tables import find_shared_tables
 
 ONE_BLOCK = 'name = "x"\nblocks = [{ name = "all", tensors = ["*"] }]\n'
 

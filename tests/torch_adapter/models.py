@@ -6,8 +6,8 @@ from torch import nn
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.torch.declarations.declaration import BlockSelector
+from blockfed.torch.module.binding import ModelBinding
 from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor, get_dtype_name
-from blockfed.torch.tensors.binding import ModelBinding
 
 MODALITIES = ("report", "xray")
 CONFIG = """

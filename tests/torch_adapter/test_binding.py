@@ -6,7 +6,7 @@ from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
 from blockfed.torch import ModelMismatchError
-from blockfed.torch.tensors.binding import ModelBinding, TrainedArrays
+from blockfed.torch.module.binding import ModelBinding, TrainedArrays
 from tests.torch_adapter.models import (
     MODALITIES,
     ONE_BLOCK_CONFIG,

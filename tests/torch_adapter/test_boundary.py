@@ -8,7 +8,7 @@ from torch import nn
 from torch.utils._python_dispatch import TorchDispatchMode
 
 from blockfed.torch.boundaries.boundary import Boundary
-from blockfed.torch.boundaries.checksums import GROUP_COUNT
+from blockfed.torch.tensors.checksums import GROUP_COUNT
 
 EDITS = {
     "halve": lambda x: x.mul_(0.5),

@@ -6,7 +6,7 @@ from torch.utils.data import DataLoader
 
 from blockfed.site.updates.counts import compute_block_counts, validate_trained_counts
 from blockfed.torch.loops.examples import BatchCounter, ExampleCounter
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 from tests.torch_adapter.models import MODALITIES, make_version
 
 CONFIG = """name = "test"

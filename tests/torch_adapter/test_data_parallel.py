@@ -17,7 +17,8 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed import ConfigurationError, Operator
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.parallel import exit_barrier, rendezvous
+from blockfed.torch.loops import rendezvous
+from blockfed.torch.parallel import exit_barrier
 from blockfed.torch.parallel.group_pool import acquire_group, record_failure, release_group
 from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until

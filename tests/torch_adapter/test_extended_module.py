@@ -6,7 +6,7 @@ from torch import nn
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously
-from blockfed.torch.tensors.storage import PRIVATE_FILE_NAME
+from blockfed.torch.boundaries.storage import PRIVATE_FILE_NAME
 from tests.support import wait_until, write_init_inputs
 
 CONFIG = """

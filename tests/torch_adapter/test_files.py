@@ -7,8 +7,8 @@ from torch.testing import assert_close
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
 from blockfed.torch import write_initial_model
-from blockfed.torch.tensors import storage
-from blockfed.torch.tensors.storage import PrivateStore
+from blockfed.torch.boundaries import storage
+from blockfed.torch.boundaries.storage import PrivateStore
 from tests.torch_adapter.models import CONFIG, SPLIT_TIE_CONFIG, MultimodalModel, TiedModel
 
 

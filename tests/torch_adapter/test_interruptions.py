@@ -12,7 +12,7 @@ from safetensors.torch import load_file
 
 from blockfed import BlockfedError
 from blockfed.torch import join_continuously
-from blockfed.torch.boundaries import termination as termination_module
+from blockfed.torch import termination as termination_module
 from blockfed.torch.tensors.tensor_file import TensorFile
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
 
@@ -22,9 +22,7 @@ FINISHED_VALUES = [1, 1, 0]
 @pytest.fixture(autouse=True)
 def signal_handlers(monkeypatch):
     monkeypatch.setattr(termination_module, "MAX_STEP_WAIT_SECONDS", 0.01)
-    monkeypatch.setattr(
-        "blockfed.torch.boundaries.private_saver.MIN_INTERVAL_SECONDS", 10 * TIMEOUT
-    )
+    monkeypatch.setattr("blockfed.torch.loops.private_saver.MIN_INTERVAL_SECONDS", 10 * TIMEOUT)
     handlers = {number: signal.getsignal(number) for number in (signal.SIGTERM, signal.SIGINT)}
     signal.signal(signal.SIGINT, signal.default_int_handler)  # a background job ignores it
     yield

@@ -12,7 +12,7 @@ import pytest
 from blockfed import Client
 from blockfed.testing import LocalCluster
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
-from blockfed.torch.boundaries.termination import EXIT_STATUS
+from blockfed.torch.termination import EXIT_STATUS
 from tests.support import write_init_inputs
 from tests.torch_adapter.step_model import (
     CONFIG,

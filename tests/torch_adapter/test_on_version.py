@@ -15,7 +15,7 @@ from torch.testing import assert_close
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
-from blockfed.torch.loops.evaluation_state import preserve_training_state
+from blockfed.torch.module.evaluation_state import preserve_training_state
 from tests.torch_adapter.models import copy_state
 from tests.torch_adapter.step_model import TIMEOUT, wait_for_merge
 from tests.torch_adapter.test_federation import fetch_state

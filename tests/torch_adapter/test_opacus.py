@@ -6,9 +6,9 @@ from torch.testing import assert_close
 
 from blockfed.torch import write_initial_model
 from blockfed.torch.declarations.declaration import BlockSelector
-from blockfed.torch.optim.steps import StepCounter
+from blockfed.torch.module.binding import ModelBinding
+from blockfed.torch.optim.step_counter import StepCounter
 from blockfed.torch.tensors.arrays import convert_to_tensor
-from blockfed.torch.tensors.binding import ModelBinding
 from tests.torch_adapter.architectures import ENCODER_CONFIG, Perceptron
 from tests.torch_adapter.models import make_version
 

@@ -10,10 +10,10 @@ import torch
 from safetensors.torch import load_file
 
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.boundaries import private_saver
-from blockfed.torch.boundaries.private_saver import PrivateSaver
-from blockfed.torch.tensors import storage
-from blockfed.torch.tensors.storage import PrivateStore
+from blockfed.torch.boundaries import storage
+from blockfed.torch.boundaries.storage import PrivateStore
+from blockfed.torch.loops import private_saver
+from blockfed.torch.loops.private_saver import PrivateSaver
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 
 LOOP_NAMES = ("continuous", "rounds", "rounds_without_finish_step")

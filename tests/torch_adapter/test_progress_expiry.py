@@ -11,9 +11,9 @@ from torch.distributed.tensor import Shard
 
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.torch import join_federation
-from blockfed.torch.boundaries.termination import EXIT_STATUS
 from blockfed.torch.loops.progress import ProgressStore
 from blockfed.torch.tensors.arrays import get_local_values
+from blockfed.torch.termination import EXIT_STATUS
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
 from tests.torch_adapter.test_continuous import join_site
 from tests.torch_adapter.test_continuous_processes import join_process_group

@@ -23,9 +23,7 @@ INDEXES = [0, 4095]  # one in each rank's shard
 
 @pytest.fixture(autouse=True)
 def long_save_interval(monkeypatch):
-    monkeypatch.setattr(
-        "blockfed.torch.boundaries.private_saver.MIN_INTERVAL_SECONDS", 10 * TIMEOUT
-    )
+    monkeypatch.setattr("blockfed.torch.loops.private_saver.MIN_INTERVAL_SECONDS", 10 * TIMEOUT)
 
 
 def interrupt_and_wait():

@@ -13,8 +13,8 @@ from safetensors.torch import load_file, save_file
 
 from blockfed import Client, PolicyError
 from blockfed.torch import join_continuously, join_federation, register_load_hook
-from blockfed.torch.boundaries.termination import EXIT_STATUS
 from blockfed.torch.loops.progress import RECORD_KEY, ProgressStore
+from blockfed.torch.termination import EXIT_STATUS
 from tests.support import wait_until
 from tests.torch_adapter.step_model import (
     COUNTS,

@@ -14,7 +14,7 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed.errors import BlockfedError
 from blockfed.torch import join_federation
-from blockfed.torch.boundaries import private_saver
+from blockfed.torch.loops import private_saver
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.parallel import exit_barrier
 from blockfed.torch.parallel.ranks import RankGroup

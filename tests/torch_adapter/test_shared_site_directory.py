@@ -11,7 +11,7 @@ from torch.testing import assert_close
 
 from blockfed.torch import join_federation
 from blockfed.torch.boundaries.private_history import PrivateHistory
-from blockfed.torch.tensors.storage import PRIVATE_FILE_NAME, PrivateStore
+from blockfed.torch.boundaries.storage import PRIVATE_FILE_NAME, PrivateStore
 from tests.torch_adapter.models import MultimodalModel, copy_state, train_model
 from tests.torch_adapter.test_federation import TIMEOUT
 

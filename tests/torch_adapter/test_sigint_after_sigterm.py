@@ -11,7 +11,7 @@ from safetensors.torch import load_file
 
 from blockfed import Client
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.boundaries import termination as termination_module
+from blockfed.torch import termination as termination_module
 from blockfed.torch.loops.continuous import ContinuousSite
 from blockfed.torch.loops.schedule import Merger
 from blockfed.torch.loops.session import SiteSession

@@ -5,7 +5,7 @@ import torch
 from torch import nn
 
 from blockfed.torch import join_federation
-from blockfed.torch.optim.steps import StepCounter
+from blockfed.torch.optim.step_counter import StepCounter
 from tests.torch_adapter.models import MultimodalModel, train_model
 
 

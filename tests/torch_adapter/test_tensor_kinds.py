@@ -20,7 +20,7 @@ from blockfed.storage.checkpoint import Checkpoint
 from blockfed.storage.overlaps import find_overlaps
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 
 TIMEOUT = 60
 QUANTIZED_DTYPES = [

@@ -12,10 +12,10 @@ import torch
 from safetensors.torch import load_file
 
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.boundaries.termination import EXIT_STATUS, termination
-from blockfed.torch.loops.background import run_in_background
+from blockfed.torch.background import run_in_background
 from blockfed.torch.loops.callback import ContinuousCallback
 from blockfed.torch.loops.session import SiteSession
+from blockfed.torch.termination import EXIT_STATUS, termination
 from tests.torch_adapter.step_model import (
     COUNTS,
     TIMEOUT,

@@ -15,7 +15,7 @@ from numpy.testing import assert_allclose
 
 from blockfed import Client
 from blockfed.torch import StaleWeightsError, join_continuously, join_federation
-from blockfed.torch.boundaries.failed_runs import end_failed_run
+from blockfed.torch.loops.failed_runs import end_failed_run
 from tests.torch_adapter.optimizers import Lookahead, MasterWeights, create_schedule_free
 from tests.torch_adapter.step_model import (
     COUNTS,

@@ -10,7 +10,7 @@ from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.torch import AmbiguousTrainingError
 from blockfed.torch.declarations.declaration import BlockSelector
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 from tests.torch_adapter.models import copy_state
 
 CONFIG = """

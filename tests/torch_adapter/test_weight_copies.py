@@ -16,9 +16,9 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import parse_config
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.torch import StaleWeightsError, register_load_hook
+from blockfed.torch.module.binding import ModelBinding
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.stale_weights.revert_check import RevertCheck
-from blockfed.torch.tensors.binding import ModelBinding
 from tests.torch_adapter.optimizers import (
     FlatMasterWeights,
     HiddenLookahead,

@@ -12,7 +12,7 @@ from torch.nn.modules.module import _has_any_global_hook, register_module_forwar
 
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.declarations.inputs import InputLog
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 from tests.torch_adapter.architectures import OPTIMIZERS
 from tests.torch_adapter.models import ONE_BLOCK_CONFIG, make_version, observe_round
 

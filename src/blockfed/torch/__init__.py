@@ -5,9 +5,9 @@ from blockfed.torch.dry_run import preview_update
 from blockfed.torch.initial_model import write_initial_model
 from blockfed.torch.loops.continuous import ContinuousSite, join_continuously
 from blockfed.torch.loops.federation import TrainingRound, join_federation
+from blockfed.torch.module.binding import ModelMismatchError
 from blockfed.torch.optim.weight_copies import register_load_hook
 from blockfed.torch.stale_weights.revert_check import StaleWeightsError
-from blockfed.torch.tensors.binding import ModelMismatchError
 from blockfed.torch.tensors.buffers import recompute_buffers
 
 __all__ = [

@@ -15,14 +15,14 @@ from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.budget_accountant import calibrate_mechanism
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.site.updates.counts import validate_count
-from blockfed.torch.boundaries.termination import termination
-from blockfed.torch.optim.steps import list_parameters
-from blockfed.torch.privacy.dp_guard import (
+from blockfed.torch.optim.dp_guard import (
     OPTIMIZER_STATE_MESSAGE,
     ModelGuard,
     walk_optimizer_state,
 )
+from blockfed.torch.optim.steps import list_parameters
 from blockfed.torch.privacy.dp_random import reseed_generators, sample_indexes
+from blockfed.torch.termination import termination
 
 logger = logging.getLogger(__name__)
 

@@ -11,16 +11,16 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.site.dry_run import DryRun, UpdatePreview
 from blockfed.site.privacy.policy import read_policy
+from blockfed.torch.boundaries.storage import PrivateStore
 from blockfed.torch.declarations.declaration import BlockSelector
-from blockfed.torch.loops.evaluation_state import enter_training_mode
 from blockfed.torch.loops.session import build_update
+from blockfed.torch.module.binding import ModelBinding, TrainedArrays
+from blockfed.torch.module.evaluation_state import enter_training_mode
+from blockfed.torch.module.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.optim.optimizers import discover_optimizers
-from blockfed.torch.optim.steps import StepCounter
+from blockfed.torch.optim.step_counter import StepCounter
 from blockfed.torch.privacy.dp_session import NoisyValueSelector, PrivateSession
-from blockfed.torch.tensors.binding import ModelBinding, TrainedArrays
 from blockfed.torch.tensors.naming import is_sharded_module
-from blockfed.torch.tensors.statistics import find_frozen_layers, freeze_layers
-from blockfed.torch.tensors.storage import PrivateStore
 
 
 def preview_update(

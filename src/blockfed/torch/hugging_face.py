@@ -10,8 +10,8 @@ from torch import nn
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from blockfed.errors import ConfigurationError
-from blockfed.torch.boundaries.failed_runs import open_runs
 from blockfed.torch.loops.callback import ContinuousCallback
+from blockfed.torch.loops.failed_runs import open_runs
 
 
 class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[misc]

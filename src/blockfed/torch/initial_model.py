@@ -29,13 +29,13 @@ from blockfed.model.statistics import find_possible_statistics, get_buffer_key
 from blockfed.site.updates.tensor_names import normalize_name
 from blockfed.storage.files import write_file_durably
 from blockfed.storage.overlaps import find_overlaps
+from blockfed.torch.boundaries.storage import save_tensors
+from blockfed.torch.module.lookup_tables import classify_tables
+from blockfed.torch.module.statistics import find_pretrained_variances
 from blockfed.torch.tensors.adapters import build_adapter_metadata
 from blockfed.torch.tensors.arrays import get_dtype_name
 from blockfed.torch.tensors.buffers import build_quantizer_metadata, build_spectral_metadata
-from blockfed.torch.tensors.lookup_tables import classify_tables
 from blockfed.torch.tensors.naming import find_ties, get_unwrapped_tensors
-from blockfed.torch.tensors.statistics import find_pretrained_variances
-from blockfed.torch.tensors.storage import save_tensors
 
 DRAFT_HEADER = """\
 # A draft with one block per submodule. Before `blockfed init`, add to each block that needs it:

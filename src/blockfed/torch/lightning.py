@@ -16,9 +16,9 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch.loops.callback import ContinuousCallback
 from blockfed.torch.loops.examples import convert_step_examples, find_sampler, get_length
 from blockfed.torch.loops.sampled_batches import observe_sampled_batches, pop_sampled_size
-from blockfed.torch.optim.steps import StepCounter
+from blockfed.torch.module.statistics import list_frozen_buffers
+from blockfed.torch.optim.step_counter import StepCounter
 from blockfed.torch.optim.weight_copies import link_average, reset_untrained_averages
-from blockfed.torch.tensors.statistics import list_frozen_buffers
 
 UNKNOWN_SIZE_MESSAGE = (
     "a loader's batch sampler has no batch_size, and a batch's first dimension may count tokens or "

@@ -1,1 +1,1 @@
-"""Step boundaries, and what a loop saves when it is interrupted."""
+"""Step boundaries, the optimizers' modes at them, and the files of the private blocks."""

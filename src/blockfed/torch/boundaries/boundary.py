@@ -12,16 +12,16 @@ from typing import Any
 import torch
 from torch import Tensor, nn
 
-from blockfed.torch.boundaries.checksums import (
+from blockfed.torch.module.binding import PRUNED_SUFFIX, ModelBinding
+from blockfed.torch.module.evaluation_state import enter_training_mode
+from blockfed.torch.optim.dp_guard import find_guard
+from blockfed.torch.tensors.arrays import synchronize_devices
+from blockfed.torch.tensors.checksums import (
     ChecksumReader,
     Checksums,
     are_checksums_equal,
     group_by_type,
 )
-from blockfed.torch.loops.evaluation_state import enter_training_mode
-from blockfed.torch.privacy.dp_guard import find_guard
-from blockfed.torch.tensors.arrays import synchronize_devices
-from blockfed.torch.tensors.binding import PRUNED_SUFFIX, ModelBinding
 from blockfed.torch.tensors.naming import is_sharded_tensor
 from blockfed.torch.tensors.quantized import is_quantized_tensor
 from blockfed.torch.tensors.tensor_file import TensorFile

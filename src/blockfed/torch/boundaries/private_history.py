@@ -16,8 +16,9 @@ from blake3 import blake3
 from torch import Tensor
 from torch.optim import Optimizer
 
-from blockfed.torch.declarations.gradients import is_capturing_graph
+from blockfed.torch.boundaries.storage import PRIVATE_FILE_NAME
 from blockfed.torch.optim.steps import (
+    is_capturing_graph,
     list_parameters,
     observe_mode_switches,
     observe_step_starts,
@@ -25,7 +26,6 @@ from blockfed.torch.optim.steps import (
 )
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.tensors.arrays import compute_checksum, get_local_values
-from blockfed.torch.tensors.storage import PRIVATE_FILE_NAME
 
 HISTORY_FILE_NAME = "private.steps"
 FINGERPRINT_BYTES = 8

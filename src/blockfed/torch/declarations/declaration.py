@@ -18,7 +18,7 @@ from blockfed.torch.declarations.evidence import (
 )
 from blockfed.torch.declarations.gradients import GradientLog
 from blockfed.torch.declarations.inputs import BlockCalls, InputLog
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 
 logger = logging.getLogger(__name__)
 

@@ -13,8 +13,8 @@ from blockfed.site.updates.changes import ChangeKind
 from blockfed.torch.declarations.gradients import GradientLog
 from blockfed.torch.declarations.inputs import InputKind, InputLog
 from blockfed.torch.declarations.script_flow import ScriptFlow
+from blockfed.torch.module.binding import ModelBinding
 from blockfed.torch.tensors.arrays import convert_to_array
-from blockfed.torch.tensors.binding import ModelBinding
 
 # A layer before a zero-initialized one, as in LoRA, has no gradient in the first steps.
 MIN_STEPS_WITHOUT_GRADIENT = 3

@@ -6,11 +6,15 @@ earlier round resembles training.
 
 import torch
 from torch import Tensor, nn
-from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.optim.optimizer import Optimizer
 
 from blockfed.site.updates.block_changes import Gradient
-from blockfed.torch.optim.steps import list_parameters, observe_steps, observer_lock
+from blockfed.torch.optim.steps import (
+    is_capturing_graph,
+    list_parameters,
+    observe_steps,
+    observer_lock,
+)
 from blockfed.torch.tensors.arrays import compute_checksum
 
 
@@ -53,13 +57,6 @@ class GradientLog:
                 self._flags[key] = flag = bool(flag) if is_flag_read else flag
                 if flag is not True:
                     self._checksums[key] = compute_checksum(parameter)
-
-
-def is_capturing_graph() -> bool:
-    """Return whether a CUDA graph or `make_fx` is recording. Both forbid reading a value."""
-    if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
-        return True
-    return get_proxy_mode() is not None
 
 
 def is_nonzero(gradient: Tensor) -> Tensor:

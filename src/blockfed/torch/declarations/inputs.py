@@ -31,10 +31,10 @@ from blockfed.torch.declarations.arguments import (
 )
 from blockfed.torch.declarations.calls import observe_calls, replay_call
 from blockfed.torch.declarations.data_flow import DataFlow
-from blockfed.torch.declarations.gradients import is_capturing_graph, is_nonzero
+from blockfed.torch.declarations.gradients import is_nonzero
 from blockfed.torch.declarations.script_flow import ScriptCalls, has_script_forward
-from blockfed.torch.optim.steps import observe_steps
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
+from blockfed.torch.optim.steps import is_capturing_graph, observe_steps
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
 

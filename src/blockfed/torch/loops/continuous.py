@@ -13,20 +13,20 @@ from torch import nn
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.updates.counts import validate_count
-from blockfed.torch.boundaries.failed_runs import end_failed_run
-from blockfed.torch.boundaries.termination import termination
 from blockfed.torch.declarations.declaration import AmbiguousTrainingError
-from blockfed.torch.loops.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
+from blockfed.torch.loops.failed_runs import end_failed_run
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.loops.schedule import EXIT_SILENCE_SECONDS, Merger, StepAction
 from blockfed.torch.loops.session import SiteSession, log_save_errors
 from blockfed.torch.loops.snapshot_progress import SnapshotProgress
 from blockfed.torch.loops.step_mask import mask_steps
+from blockfed.torch.module.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.optim.steps import observe_step_starts
 from blockfed.torch.optim.weight_copies import TensorWriter
 from blockfed.torch.parallel.exit_barrier import BoundaryMatch
 from blockfed.torch.parallel.ranks import RankGroup
+from blockfed.torch.termination import termination
 
 MISMATCH_MESSAGE = (
     "the job was interrupted while the parameters differed from those at the last finish_step; "

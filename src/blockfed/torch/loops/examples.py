@@ -17,7 +17,7 @@ from blockfed.site.updates.counts import (
     validate_counts,
 )
 from blockfed.torch.loops.round_state import ProgressRecord
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 
 StepExamples = int | Mapping[str, int] | None
 Counts = dict[str, int]  # by the keys of `example_counts`

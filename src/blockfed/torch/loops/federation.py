@@ -19,32 +19,31 @@ from blockfed.site.client import Client, Submission
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.site.submission.cancellation import UpdateCancelledError
 from blockfed.site.updates.counts import list_explicit_blocks, validate_step_count
-from blockfed.torch.boundaries.failed_runs import end_failed_run
-from blockfed.torch.boundaries.termination import termination
-from blockfed.torch.boundaries.unsubmitted import (
-    find_changed_blocks,
-    save_on_mismatch,
-    save_unsubmitted_training,
-)
-from blockfed.torch.loops.edit_check import EditLog
-from blockfed.torch.loops.evaluation_state import advance_in_training_mode, use_training_mode
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
+from blockfed.torch.loops.failed_runs import end_failed_run
 from blockfed.torch.loops.held_restore import HeldRestore
 from blockfed.torch.loops.outbox_write import OutboxWrite
 from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks, log_drop
+from blockfed.torch.loops.rendezvous import run_single_rank, wait_for_ranks
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.loops.round_state import REFUSAL_REASON, ProgressRecord
 from blockfed.torch.loops.round_steps import RoundSteps
 from blockfed.torch.loops.session import Update, convert_metrics, log_refusal, log_save_errors
 from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.loops.step_mask import mask_steps
+from blockfed.torch.loops.unsubmitted import (
+    find_changed_blocks,
+    save_on_mismatch,
+    save_unsubmitted_training,
+)
+from blockfed.torch.module.binding import TrainedArrays, select_tensors
+from blockfed.torch.module.evaluation_state import advance_in_training_mode, use_training_mode
+from blockfed.torch.optim.edit_check import EditLog
 from blockfed.torch.parallel.ranks import RankGroup, find_process_group
-from blockfed.torch.parallel.rendezvous import run_single_rank, wait_for_ranks
 from blockfed.torch.stale_weights.revert_check import StaleWeightsError
-from blockfed.torch.tensors.binding import TrainedArrays
 from blockfed.torch.tensors.naming import is_sharded_module
-from blockfed.torch.tensors.snapshot import select_tensors
 from blockfed.torch.tensors.tensor_file import copy_to_file
+from blockfed.torch.termination import termination
 
 MISMATCH_MESSAGE = (
     "the round's steps are not resumed, because it was interrupted while the parameters differed "

@@ -20,22 +20,22 @@ from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.updates.changes import ChangeKind, classify_change
 from blockfed.site.updates.rounding import is_accumulated_rounding
 from blockfed.torch.boundaries.boundary import Boundary
-from blockfed.torch.boundaries.termination import termination
-from blockfed.torch.declarations.gradients import is_capturing_graph
-from blockfed.torch.loops.edit_check import EditLog
 from blockfed.torch.loops.progress import log_drop
 from blockfed.torch.loops.reload_check import ReloadCheck
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.loops.site_progress import SiteProgress
+from blockfed.torch.module.binding import select_tensors
 from blockfed.torch.optim.distance_estimate import DistanceCorrection
+from blockfed.torch.optim.edit_check import EditLog
 from blockfed.torch.optim.optimizers import find_iterate
-from blockfed.torch.optim.step_tracker import StepTracker
-from blockfed.torch.optim.steps import observe_step_starts, observe_steps
+from blockfed.torch.optim.step_counter import StepCounter
+from blockfed.torch.optim.steps import is_capturing_graph, observe_step_starts, observe_steps
 from blockfed.torch.optim.weight_copies import copy_tensors
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.tensors.arrays import convert_to_array, get_local_values
 from blockfed.torch.tensors.naming import is_sharded_tensor
-from blockfed.torch.tensors.snapshot import add_change, select_tensors
+from blockfed.torch.tensors.snapshot import add_change
+from blockfed.torch.termination import termination
 
 REMEDY = "call training_round.resume_progress() before you edit, copy or checkpoint the module"
 
@@ -139,12 +139,12 @@ class HeldValues:
 class HeldRestore:
     """Decides when the held values are written. Each rank has one, and makes each call."""
 
-    def __init__(self, runner: RoundRunner[SiteProgress], tracker: StepTracker) -> None:
+    def __init__(self, runner: RoundRunner[SiteProgress], counter: StepCounter) -> None:
         model, ranks = runner.model, runner.ranks
         self._values = HeldValues(runner.progress) if ranks.is_owner else None  # until `close`
         self.restored_blocks: set[str] = set()
         self.is_ignoring_steps = False  # other replicas would not get the values
-        self._model, self._tracker, self._boundary = model, tracker, runner.boundary
+        self._model, self._counter, self._boundary = model, counter, runner.boundary
         self._ranks = ranks if ranks.has_peers or ranks.host_copy else None
         self._pending_blocks = self._run_on_owner(HeldValues.list_blocks)
         self.edit_log = EditLog(model)
@@ -185,7 +185,7 @@ class HeldRestore:
         # Each replay of a captured graph would assign the values again.
         if self.is_ignoring_steps or is_capturing_graph():
             return
-        if not self._tracker.list_paths(optimizer):
+        if not self._counter.list_paths(optimizer):
             return
         if optimizer not in self._optimizers:  # replaced parameters need a new one
             self._optimizers.add(optimizer)

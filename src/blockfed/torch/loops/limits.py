@@ -16,14 +16,15 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import format_names
 from blockfed.site.updates.counts import add_modality_counts, list_explicit_blocks
-from blockfed.torch.loops.edit_check import EditLog
 from blockfed.torch.loops.examples import Counts, ExampleCounter
 from blockfed.torch.loops.session import SiteSession
+from blockfed.torch.module.binding import TRAINED_KINDS, select_tensors
+from blockfed.torch.optim.dp_guard import allow_changes
+from blockfed.torch.optim.edit_check import EditLog
 from blockfed.torch.optim.optimizers import find_iterate
 from blockfed.torch.optim.weight_copies import copy_tensors
-from blockfed.torch.privacy.dp_guard import allow_changes
 from blockfed.torch.tensors.arrays import get_local_values
-from blockfed.torch.tensors.snapshot import TRAINED_KINDS, Snapshot, select_tensors
+from blockfed.torch.tensors.snapshot import Snapshot
 from blockfed.torch.tensors.tensor_file import TensorFile
 
 logger = logging.getLogger(__name__)

@@ -7,11 +7,11 @@ from collections.abc import Callable
 from concurrent.futures import wait
 
 from blockfed.site.client import Submission
-from blockfed.torch.boundaries.termination import termination
-from blockfed.torch.loops.background import run_in_background
+from blockfed.torch.background import run_in_background
 from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks
 from blockfed.torch.loops.session import SiteSession, Update
-from blockfed.torch.tensors.binding import Arrays
+from blockfed.torch.module.binding import Arrays
+from blockfed.torch.termination import termination
 
 # How long a job that must end waits for a reply of the leader, which masking needs first.
 EXIT_REPLY_SECONDS = 5

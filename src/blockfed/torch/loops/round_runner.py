@@ -11,17 +11,17 @@ from torch import nn
 from blockfed.errors import ConfigurationError
 from blockfed.site.client import Client
 from blockfed.torch.boundaries.boundary import Boundary, find_private_paths
-from blockfed.torch.boundaries.private_saver import PrivateSaver
-from blockfed.torch.boundaries.termination import termination
+from blockfed.torch.boundaries.optimizer_modes import OptimizerModes
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.loops.limits import IterateCopies
+from blockfed.torch.loops.private_saver import PrivateSaver
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.loops.step_mask import find_parameter_blocks
-from blockfed.torch.optim.schedule_free import OptimizerModes
+from blockfed.torch.module.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.parallel.exit_barrier import BoundaryMatch
 from blockfed.torch.parallel.ranks import RankGroup
-from blockfed.torch.tensors.statistics import find_frozen_layers, freeze_layers
+from blockfed.torch.termination import termination
 
 Progress = TypeVar("Progress", bound=SiteProgress)
 

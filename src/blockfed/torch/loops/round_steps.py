@@ -10,15 +10,15 @@ import time
 import torch
 from torch.optim.optimizer import Optimizer
 
-from blockfed.torch.boundaries.termination import termination
-from blockfed.torch.declarations.gradients import is_capturing_graph
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.loops.site_progress import SiteProgress
-from blockfed.torch.optim.step_tracker import StepTracker
+from blockfed.torch.optim.step_counter import StepCounter
+from blockfed.torch.optim.steps import is_capturing_graph
 from blockfed.torch.parallel.exit_barrier import FULL_MATCH, BoundaryMatch
+from blockfed.torch.termination import termination
 
 
-class RoundSteps(StepTracker):
+class RoundSteps(StepCounter):
     """Until `finish_step` is called, each optimizer step ends in a boundary."""
 
     def __init__(self, runner: RoundRunner[SiteProgress]) -> None:

@@ -12,11 +12,11 @@ from typing import SupportsFloat
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.rounds import RoundInfo
 from blockfed.site.submission.cancellation import UpdateCancelledError
-from blockfed.torch.boundaries.termination import termination
-from blockfed.torch.loops.background import run_in_background
+from blockfed.torch.background import run_in_background
 from blockfed.torch.loops.round_state import CARRY_FACTOR
 from blockfed.torch.loops.session import convert_metrics
 from blockfed.torch.loops.snapshot_progress import SnapshotProgress
+from blockfed.torch.termination import termination
 
 STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for this site
 EXIT_SILENCE_SECONDS = 30

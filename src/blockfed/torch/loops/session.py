@@ -24,25 +24,25 @@ from blockfed.site.submission.missing_base import UnknownOutcomeError
 from blockfed.site.submission.outbox import CorruptOutboxError
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.updates.frozen_statistics import validate_frozen_statistics
-from blockfed.torch.boundaries.last_binding import find_bound_tensors
 from blockfed.torch.boundaries.private_history import PrivateHistory
+from blockfed.torch.boundaries.storage import PrivateStore
 from blockfed.torch.declarations.declaration import (
     AmbiguousTrainingError,
     BlockSelection,
     BlockSelector,
 )
 from blockfed.torch.declarations.evidence import ReferenceReader
-from blockfed.torch.loops.evaluation_state import enter_training_mode
 from blockfed.torch.loops.progress import ProgressStore, SavedProgress
+from blockfed.torch.module.binding import Arrays, ModelBinding, ModelMismatchError
+from blockfed.torch.module.evaluation_state import enter_training_mode
+from blockfed.torch.module.last_binding import find_bound_tensors
+from blockfed.torch.module.lookup_tables import find_shared_tables
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.parallel.ranks import find_process_group, validate_process_group
 from blockfed.torch.privacy.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.stale_weights.revert_check import RevertCheck
 from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
-from blockfed.torch.tensors.binding import Arrays, ModelBinding, ModelMismatchError
-from blockfed.torch.tensors.lookup_tables import find_shared_tables
 from blockfed.torch.tensors.quantized import UnchangedArrays
-from blockfed.torch.tensors.storage import PrivateStore
 
 CHANGED_BUFFER_WARNINGS = {  # by the buffers' kind in the schema
     TensorKind.CONSTANT: (

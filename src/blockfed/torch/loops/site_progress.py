@@ -10,13 +10,14 @@ from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorKind
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.site.submission.refused_updates import list_refused_updates
-from blockfed.torch.boundaries.termination import termination
 from blockfed.torch.loops.limits import TrainingLimiter
 from blockfed.torch.loops.progress import SavedProgress, attach_values, log_drop
 from blockfed.torch.loops.round_state import Action, FinalOutcome, ProgressRecord, plan_merge
 from blockfed.torch.loops.session import SiteSession, log_save_errors, wait_for_outcome
+from blockfed.torch.module.binding import select_tensors
 from blockfed.torch.tensors.arrays import convert_to_tensor
-from blockfed.torch.tensors.snapshot import add_change, select_tensors
+from blockfed.torch.tensors.snapshot import add_change
+from blockfed.torch.termination import termination
 
 OUTCOME_TIMEOUT_SECONDS = 2  # for an update whose round has closed, and that may have missed it
 

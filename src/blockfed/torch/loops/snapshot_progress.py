@@ -13,17 +13,18 @@ from torch import Tensor
 
 from blockfed.model.schema import TensorKind
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
-from blockfed.torch.boundaries.unsubmitted import save_on_mismatch
 from blockfed.torch.loops.outbox_write import EXIT_REPLY_SECONDS, OutboxWrite
 from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks, attach_values, log_drop
 from blockfed.torch.loops.round_state import REFUSAL_REASON, Action, ProgressRecord
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.loops.transfer import BackgroundTransfer
+from blockfed.torch.loops.unsubmitted import save_on_mismatch
+from blockfed.torch.module.binding import TRAINED_KINDS, select_tensors
 from blockfed.torch.stale_weights.revert_check import StaleWeightsError
 from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.tensors.quantized import UnchangedArrays
-from blockfed.torch.tensors.snapshot import TRAINED_KINDS, Snapshot, carry_change, select_tensors
+from blockfed.torch.tensors.snapshot import Snapshot, carry_change
 
 logger = logging.getLogger(__name__)
 

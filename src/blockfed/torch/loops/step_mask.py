@@ -20,10 +20,9 @@ from torch.optim.optimizer import (
     register_optimizer_step_pre_hook,
 )
 
-from blockfed.torch.declarations.gradients import is_capturing_graph
+from blockfed.torch.module.binding import ModelBinding
 from blockfed.torch.optim.optimizers import is_builtin_optimizer
-from blockfed.torch.optim.steps import list_parameters
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.optim.steps import is_capturing_graph, list_parameters
 
 _Arguments = tuple[tuple[Any, ...], dict[str, Any]]
 

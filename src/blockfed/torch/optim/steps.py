@@ -12,7 +12,8 @@ from contextlib import AbstractContextManager
 from typing import Protocol
 
 import torch
-from torch import Tensor, nn
+from torch import Tensor
+from torch.fx.experimental.proxy_tensor import get_proxy_mode
 from torch.optim.optimizer import (
     Optimizer,
     register_optimizer_step_post_hook,
@@ -40,16 +41,11 @@ _switch_observers: weakref.WeakSet[ModeSwitchObserver] = weakref.WeakSet()
 _wrapped_optimizer_ids: set[int] = set()  # during their wrapper's step
 
 
-class StepCounter:
-    """Counts from its creation, for every optimizer that has one of the model's parameters."""
-
-    def __init__(self, model: nn.Module) -> None:
-        self.step_count = 0
-        self._parameter_ids = set(map(id, model.parameters()))
-        observe_steps(self)
-
-    def record_step(self, optimizer: Optimizer) -> None:
-        self.step_count += not self._parameter_ids.isdisjoint(map(id, list_parameters(optimizer)))
+def is_capturing_graph() -> bool:
+    """Return whether a CUDA graph or `make_fx` is recording. Both forbid reading a value."""
+    if torch.cuda.is_initialized() and torch.cuda.is_current_stream_capturing():  # type: ignore[no-untyped-call]
+        return True
+    return get_proxy_mode() is not None
 
 
 def list_parameters(optimizer: Optimizer) -> list[Tensor]:

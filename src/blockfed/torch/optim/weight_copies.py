@@ -15,8 +15,8 @@ from torch.optim.swa_utils import AveragedModel
 from torch.utils.hooks import RemovableHandle
 from torch.utils.weak import WeakTensorKeyDictionary
 
+from blockfed.torch.optim.dp_guard import allow_changes
 from blockfed.torch.optim.optimizers import WeightCopy, find_optimizer_copies
-from blockfed.torch.privacy.dp_guard import allow_changes
 from blockfed.torch.tensors.arrays import compute_checksum, get_local_values
 
 LoadHook = Callable[[str, Tensor], object]

@@ -13,13 +13,13 @@ from typing import Any, NamedTuple
 
 from torch import distributed
 
-from blockfed.torch.boundaries.termination import termination
 from blockfed.torch.parallel.group_pool import (
     acquire_group,
     get_store,
     record_failure,
     release_group,
 )
+from blockfed.torch.termination import termination
 
 # After a failure, and for a rank that is blocked in a collective, where it handles no signal.
 # `torchrun` kills the ranks 30 s after its signal, and the saves need a part of that time.

@@ -10,8 +10,8 @@ import torch
 from torch import Tensor, distributed, nn
 from torch.utils.weak import WeakTensorKeyDictionary
 
-from blockfed.torch.boundaries.last_binding import match_renamed_tensors
-from blockfed.torch.loops.edit_check import EditLog
+from blockfed.torch.module.last_binding import match_renamed_tensors
+from blockfed.torch.optim.edit_check import EditLog
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.optim.weight_copies import TensorWriter
 from blockfed.torch.parallel.exit_barrier import NO_MATCH, BoundaryMatch, ExitBarrier, ExitReport

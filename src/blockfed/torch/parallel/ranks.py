@@ -14,9 +14,9 @@ from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
+from blockfed.torch.background import run_in_background
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.declarations.inputs import InputLog
-from blockfed.torch.loops.background import run_in_background
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.optim.weight_copies import TensorWriter
 from blockfed.torch.parallel.exit_barrier import FULL_MATCH, BoundaryMatch

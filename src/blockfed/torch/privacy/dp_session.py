@@ -12,8 +12,8 @@ from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError
 from blockfed.storage.files import create_directory
 from blockfed.torch.declarations.declaration import BlockSelection, BlockSelector
 from blockfed.torch.declarations.evidence import ReferenceReader
-from blockfed.torch.privacy.dp_guard import find_guard
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
+from blockfed.torch.optim.dp_guard import find_guard
 
 
 class PrivateSession:

@@ -18,7 +18,7 @@ from torch.utils.hooks import unserializable_hook
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import TensorKind, format_names
-from blockfed.torch.declarations.gradients import is_capturing_graph
+from blockfed.torch.module.binding import ModelBinding, select_tensors
 from blockfed.torch.optim.optimizers import (
     WeightCopy,
     is_builtin_optimizer,
@@ -26,6 +26,7 @@ from blockfed.torch.optim.optimizers import (
 )
 from blockfed.torch.optim.schedule_free import is_schedule_free, wrap_optimizers
 from blockfed.torch.optim.steps import (
+    is_capturing_graph,
     list_parameters,
     observe_mode_switches,
     observe_step_starts,
@@ -38,8 +39,6 @@ from blockfed.torch.stale_weights.sampling import SAMPLED_ELEMENT_COUNT, Element
 from blockfed.torch.stale_weights.tensor_jumps import RunSampler, TensorJumpCheck
 from blockfed.torch.stale_weights.trajectory import Interval, Trajectory
 from blockfed.torch.tensors.arrays import convert_to_tensor, get_local_values
-from blockfed.torch.tensors.binding import ModelBinding
-from blockfed.torch.tensors.snapshot import select_tensors
 
 SAMPLED_TENSOR_COUNT = 8  # of all blocks together, but at least one of each
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device

@@ -4,17 +4,14 @@ import logging
 import mmap
 import os
 import weakref
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 
 import torch
 from torch import Tensor
 
-from blockfed.model.schema import TensorKind
-from blockfed.torch.loops.background import run_in_background
+from blockfed.torch.background import run_in_background
 from blockfed.torch.tensors.arrays import compute_checksum, synchronize_devices
-from blockfed.torch.tensors.binding import ModelBinding
 
-TRAINED_KINDS = (TensorKind.PARAMETER, TensorKind.BUFFER)
 ALIGNMENT_BYTES = 64
 CHUNK_ELEMENT_COUNT = 1 << 21
 CUDA_HOST_REGISTER_PORTABLE = 1  # page-locked for every device
@@ -73,14 +70,6 @@ class Snapshot:
     def is_frozen(self, name: str, live: Tensor) -> bool:
         """Return whether `live` is known to equal its copy, without moving it to the host."""
         return name in self._checksums and int(self._checksums[name]) == int(compute_checksum(live))
-
-
-def select_tensors(
-    binding: ModelBinding, blocks: Iterable[str], *kinds: TensorKind
-) -> dict[str, Tensor]:
-    schema_tensors = binding.schema.tensors
-    tensors = binding.get_tensors(binding.shared_blocks.intersection(blocks))
-    return {name: value for name, value in tensors.items() if schema_tensors[name].kind in kinds}
 
 
 @torch.no_grad()

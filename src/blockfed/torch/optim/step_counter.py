@@ -5,14 +5,18 @@ from weakref import WeakKeyDictionary
 from torch import nn
 from torch.optim.optimizer import Optimizer
 
-from blockfed.torch.declarations.gradients import is_capturing_graph
 from blockfed.torch.optim.optimizers import find_master_parameters
-from blockfed.torch.optim.steps import list_parameters, observe_step_starts, observe_steps
+from blockfed.torch.optim.steps import (
+    is_capturing_graph,
+    list_parameters,
+    observe_step_starts,
+    observe_steps,
+)
 
 _PathsByIds = dict[tuple[int, ...], frozenset[str]]
 
 
-class StepTracker:
+class StepCounter:
     """Counts the steps from its creation, until `close`."""
 
     def __init__(self, model: nn.Module) -> None:

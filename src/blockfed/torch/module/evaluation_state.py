@@ -8,8 +8,8 @@ from typing import Any, TypeVar, cast
 import torch
 from torch import Tensor, nn
 
+from blockfed.torch.module.statistics import get_requested_mode
 from blockfed.torch.optim.schedule_free import enter_evaluation_modes
-from blockfed.torch.tensors.statistics import get_requested_mode
 
 Item = TypeVar("Item")
 Method = TypeVar("Method", bound=Callable[..., Any])

@@ -10,7 +10,7 @@ from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 
 from blockfed.model.schema import TensorKind
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 
 
 def find_frozen_layers(binding: ModelBinding) -> list[str]:

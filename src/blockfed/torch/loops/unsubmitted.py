@@ -15,12 +15,12 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.updates.changes import ChangeKind, classify_change
 from blockfed.storage.model_file import ModelFile
-from blockfed.torch.boundaries.last_binding import rebind_shared_tensors
 from blockfed.torch.loops.progress import write_tensors
 from blockfed.torch.loops.session import log_save_errors
 from blockfed.torch.loops.site_progress import SiteProgress
+from blockfed.torch.module.binding import ModelBinding, ModelMismatchError
+from blockfed.torch.module.last_binding import rebind_shared_tensors
 from blockfed.torch.tensors.arrays import convert_to_array
-from blockfed.torch.tensors.binding import ModelBinding, ModelMismatchError
 
 UNSUBMITTED_FILE_NAME = "unsubmitted.safetensors"
 STEP_COUNT_KEY = "blockfed.step_count"

@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 from torch import Tensor
 
 from blockfed.site.updates.tensor_names import match_names
-from blockfed.torch.tensors.binding import PRUNED_SUFFIX, ModelBinding, ModelMismatchError
+from blockfed.torch.module.binding import PRUNED_SUFFIX, ModelBinding, ModelMismatchError
 from blockfed.torch.tensors.naming import get_state_tensors
 
 

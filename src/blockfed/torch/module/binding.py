@@ -25,6 +25,7 @@ from blockfed.torch.tensors.naming import (
 )
 from blockfed.torch.tensors.quantized import validate_quantized_tensors
 
+TRAINED_KINDS = (TensorKind.PARAMETER, TensorKind.BUFFER)
 PRUNED_SUFFIX = "_orig"  # `torch.nn.utils.prune` appends it to the unmasked parameter's name
 
 Arrays = Mapping[str, NDArray[Any]]
@@ -174,6 +175,14 @@ class ModelBinding:
                 conflicts.append(f"{name} has dtype {tensor.dtype}, not {expected.dtype}")
         if missing_names or unexpected_names or conflicts:
             raise ModelMismatchError(missing_names, unexpected_names, conflicts)
+
+
+def select_tensors(
+    binding: ModelBinding, blocks: Iterable[str], *kinds: TensorKind
+) -> dict[str, torch.Tensor]:
+    schema_tensors = binding.schema.tensors
+    tensors = binding.get_tensors(binding.shared_blocks.intersection(blocks))
+    return {name: value for name, value in tensors.items() if schema_tensors[name].kind in kinds}
 
 
 class TrainedArrays(Mapping[str, NDArray[Any]]):

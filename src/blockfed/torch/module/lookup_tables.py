@@ -14,7 +14,7 @@ from blockfed.model.lookup_tables import (
     select_large_tables,
 )
 from blockfed.model.schema import TensorKind, format_names
-from blockfed.torch.tensors.binding import ModelBinding
+from blockfed.torch.module.binding import ModelBinding
 
 POINTER_NAMES = ("ptr", "pointer", "cursor", "write_index")
 
