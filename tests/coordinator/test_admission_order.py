@@ -1,24 +1,29 @@
+import random
+from types import SimpleNamespace
+
 import pytest
 
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
-from blockfed.protocol.sites import Declaration
-from blockfed.server.coordinator.rules.uploads import PendingUpload
+from blockfed.protocol.sites import Declaration, UpdateState
+from blockfed.server.coordinator.rules.lifecycle import UpdateTable
+from blockfed.server.coordinator.rules.uploads import CompactedUploads, PendingUpload
 from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.placement import place_chunks
 from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers
 
 
-def build_upload(site, block, bytes_per_second, base_number=0, **fields):
+def build_upload(site, block, bytes_per_second, base_number=0, state=UpdateState.WAITING, **fields):
     base = VersionId(number=base_number, digest="0" * 64)
     declaration = Declaration(update_id="0" * 32, base=base, example_counts={block: 1})
     return PendingUpload(
-        site, declaration, active_at=0, bytes_per_second=bytes_per_second, **fields
+        site, declaration, active_at=0, state=state, bytes_per_second=bytes_per_second, **fields
     )
 
 
 def grant_upload(upload, now):
     upload.grant, upload.granted_at, upload.progressed_at = object(), now, now
+    upload.state = UpdateState.UPLOADING
 
 
 def test_rare_blocks_are_admitted_first_and_then_long_transfers():
@@ -72,9 +77,9 @@ def test_order_follows_changed_rates_and_omits_removed_uploads():
     slow, medium, fast = (build_upload(str(rate), "report", rate) for rate in (1e8, 2e8, 3e8))
     assert admission.select_uploads([fast, medium, slow], 0, 600, []) == [slow, medium, fast]
 
-    slow.bytes_per_second = 4e8
+    slow.bytes_per_second, medium.state = 4e8, None
 
-    assert admission.select_uploads([slow, fast], 1, 600, []) == [fast, slow]
+    assert admission.select_uploads([slow, medium], 1, 600, []) == [fast, slow]
 
 
 def build_admission(memory_count, disk_count):
@@ -183,3 +188,40 @@ def test_later_round_leaves_the_disks_to_an_upload_that_exceeds_the_memory(
     selected = build_admission(1, 2.5).select_uploads([running, large, small], 0, 600, [])
 
     assert selected == [small] * is_admitted
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_running_totals_select_the_same_uploads_as_new_accounts(seed):
+    generator, table, admission = random.Random(seed), UpdateTable(), build_admission(4.5, 4.5)
+    queue, grant_count = table.uploads, 0
+    for index in range(200):
+        site = str(generator.randrange(20))
+        upload = queue.by_site.get(site)
+        if upload is None:
+            rate, block = (
+                generator.choice([None, 1e9, 1e6, 1e3]),
+                generator.choice(["report", "mri"]),
+            )
+            table.start_upload(build_upload(site, block, rate, generator.randrange(2), None))
+        elif generator.random() < 0.4:
+            table.remove_upload(upload)
+        elif upload.state is UpdateState.UPLOADING:
+            table.complete_upload(upload, object(), 0)
+        elif upload.state is UpdateState.COMPLETE and not upload.group:
+            group = generator.choice([CompactedUploads(index), *queue.list_groups()])
+            queue.add_to_group(upload, group, None)
+            queue.set_summed_fraction(upload, generator.choice([0.5, 1]))
+        arguments, use_disks = (0, 600 if index % 50 < 25 else 60, []), generator.random() < 0.9
+        expected = build_admission(4.5, 4.5).select_uploads(
+            queue.by_site.values(), *arguments, use_disks=use_disks
+        )
+
+        changed_uploads, queue.changed = queue.changed, {}
+        assert (
+            admission.select_uploads(changed_uploads, *arguments, use_disks=use_disks) == expected
+        )
+
+        for upload in expected:
+            grant_count += 1
+            table.grant_upload(upload, SimpleNamespace(upload_id=grant_count), 0)
+    assert grant_count > 10

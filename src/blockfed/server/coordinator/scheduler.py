@@ -25,7 +25,12 @@ from blockfed.server.coordinator.rounds.extension import commit_extension
 from blockfed.server.coordinator.rounds.prefetch import CandidatePrefetcher
 from blockfed.server.coordinator.rules.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.rules.seal import RoundSnapshot, seal_round
-from blockfed.server.coordinator.rules.uploads import PendingUpload, claim_uploads, select_batch
+from blockfed.server.coordinator.rules.uploads import (
+    MAX_BATCH_UPDATES,
+    PendingUpload,
+    claim_uploads,
+    select_batch,
+)
 from blockfed.server.coordinator.updates.batch import run_batch
 from blockfed.server.coordinator.updates.compaction import run_compactions
 from blockfed.server.coordinator.updates.prepare import resume_uploads
@@ -36,7 +41,9 @@ from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
-ADMISSION_SECONDS_PER_UPLOAD = 2e-5  # about ten times what a pass costs
+ADMISSION_SECONDS_PER_UPLOAD = 2e-5
+# Between two checks of all uploads' timeouts: about 50 times what a check costs.
+TIMEOUT_CHECK_SECONDS_PER_UPLOAD = 1e-3
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +52,8 @@ class RoundScheduler:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
         self._prefetcher = CandidatePrefetcher(context)
+        self._checked_assignment: Assignment | None = None  # at the last check of the timeouts
+        self._checked_at = 0.0
 
     async def run(self) -> NoReturn:
         """Lead until the term ends, which raises `LeadershipLostError`."""
@@ -142,9 +151,10 @@ class RoundScheduler:
             await self._commit_round(assignment)
 
     def _list_acceptable_uploads(self) -> list[PendingUpload]:
-        can_accept_update = self._context.state_store.round.can_accept_update
-        uploads = self._context.uploads.list_complete_uploads()
-        return [upload for upload in uploads if can_accept_update(upload.site, upload.declaration)]
+        open_round = self._context.state_store.round
+        max_count = None if open_round.is_sealed else 3 * MAX_BATCH_UPDATES  # some may be claimed
+        uploads = self._context.uploads.list_complete_uploads(max_count)
+        return [u for u in uploads if open_round.can_accept_update(u.site, u.declaration)]
 
     def _evict_unsealed_uploads(self) -> None:
         """While members must resend, the next round's uploads must not fill the staging space."""
@@ -327,11 +337,16 @@ class RoundScheduler:
 
     def _admit_uploads(self, assignment: Assignment) -> None:
         context, now, state = self._context, get_monotonic_time(), self._context.state_store.state
-        uploads = context.uploads.by_site.values()
+        queue, uploads = context.uploads, context.uploads.by_site.values()
+        interval_seconds = TIMEOUT_CHECK_SECONDS_PER_UPLOAD * len(uploads)
+        is_check_due = (
+            assignment is not self._checked_assignment or now >= self._checked_at + interval_seconds
+        )
+        changed_uploads, queue.changed = [*queue.changed, *(uploads if is_check_due else ())], {}
         reports = [member.report for member in context.group.pool.members.values() if member.report]
         use_disks = all(map(context.group.pool.has_usable_disk, assignment.placement.workers))
         for upload in assignment.admission.select_uploads(
-            uploads, now, context.schedule.deadline - now, reports, use_disks=use_disks
+            changed_uploads, now, context.schedule.deadline - now, reports, use_disks=use_disks
         ):
             claims = GrantClaims(
                 upload_id=context.issue_sequence_id(),
@@ -340,6 +355,10 @@ class RoundScheduler:
             )
             context.updates.grant_upload(upload, sign_grant(claims, state.grant_key), now)
             context.site_signals[upload.site].notify()
+        queue.is_blocked = len(uploads) > len(queue.by_upload_id)
+        if not is_check_due:
+            return
+        self._checked_assignment, self._checked_at = assignment, now
         stall_seconds = context.federation.cluster.upload_stall_seconds
         # Uploads that were admitted to a disk that has since failed can fill the memory and stall.
         expiry_seconds = 2 * state.settings.rounds.duration_seconds if use_disks else 0

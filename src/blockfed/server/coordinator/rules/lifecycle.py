@@ -218,6 +218,8 @@ class UpdateTable:
         update = self.get_update(upload.site, upload.declaration.update_id)
         update.upload = upload if upload.state else None
         _set_entry(self.uploads.by_site, upload.site, update.upload)
+        if event not in (Event.COMPLETE, Event.REOPEN):  # these keep the reservation
+            self.uploads.mark_changed(upload)
         if old:
             del self.uploads.by_state[old][upload]
         if upload.state:

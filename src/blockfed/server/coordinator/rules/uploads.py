@@ -1,5 +1,6 @@
 """The updates between declaration and acceptance. Soft state, with time as an input."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
@@ -66,9 +67,6 @@ class CompactedUploads:
     def is_claimed(self) -> bool:
         return any(upload.is_claimed for upload in self.members)
 
-    def add_member(self, upload: "PendingUpload", weights: dict[str, float] | None) -> None:
-        upload.group, self.members[upload] = self, weights
-
     def matches_members(self, members: Mapping["PendingUpload", FoldTerm]) -> bool:
         """Return whether `members` has each of this group's, with its weights in the sums."""
         return all(
@@ -116,35 +114,54 @@ class UploadQueue:
         self.by_upload_id: dict[SequenceId, PendingUpload] = {}
         # Each in the order of the transitions.
         self.by_state: dict[UpdateState, dict[PendingUpload, None]] = defaultdict(dict)
+        self.changed: dict[PendingUpload, None] = {}  # since the last admission
+        self.is_blocked = False  # the last admission left an upload waiting
+        self._groups: dict[CompactedUploads, None] = {}
         self._ungroupable_ids: dict[str, str] = {}  # by site: an update ID
+
+    def mark_changed(self, upload: PendingUpload) -> None:
+        self.changed[upload] = None
+
+    def add_to_group(
+        self, upload: PendingUpload, group: CompactedUploads, weights: dict[str, float] | None
+    ) -> None:
+        upload.group, group.members[upload], self._groups[group] = group, weights, None
+        self.mark_changed(upload)
+
+    def set_summed_fraction(self, upload: PendingUpload, fraction: float) -> None:
+        if fraction != upload.summed_fraction:
+            upload.summed_fraction = fraction
+            self.mark_changed(upload)
 
     def adopt_sums(self, upload: PendingUpload, prepared: PreparedUpload) -> None:
         """Record how many chunks of `upload` the workers hold in a group's sums."""
         summed_indexes = {index for part in prepared.parts for index in part.summed_indexes}
-        upload.summed_fraction = len(summed_indexes) / max(prepared.chunk_count, 1)
+        self.set_summed_fraction(upload, len(summed_indexes) / max(prepared.chunk_count, 1))
         group_id = max((part.group_id for part in prepared.parts if part.group_id), default=None)
         if group_id and upload.group is None:
             group = next(
                 (g for g in self.list_groups() if g.id == group_id), CompactedUploads(group_id)
             )
-            group.add_member(upload, None)
+            self.add_to_group(upload, group, None)
 
     def record_progress(self, upload_ids: Iterable[SequenceId], now: float) -> None:
         for upload_id in upload_ids:
             if upload := self.by_upload_id.get(upload_id):
                 upload.active_at = upload.progressed_at = now
 
-    def list_complete_uploads(self) -> list[PendingUpload]:
-        """Return the uploads that a batch can take, which excludes those of incomplete groups."""
+    def list_complete_uploads(self, max_count: int | None = None) -> list[PendingUpload]:
+        """Return the oldest uploads that a batch can take, which excludes incomplete groups."""
         groups = {None, *(group for group in self.list_groups() if group.is_complete)}
-        return [upload for upload in self.by_state[UpdateState.COMPLETE] if upload.group in groups]
+        uploads = (u for u in self.by_state[UpdateState.COMPLETE] if u.group in groups)
+        return list(itertools.islice(uploads, max_count))
 
     def list_groups(self) -> list[CompactedUploads]:
-        return list(dict.fromkeys(u.group for u in self.by_upload_id.values() if u.group))
+        self._groups = {g: None for g in self._groups if any(upload.state for upload in g.members)}
+        return list(self._groups)
 
     @property
     def has_waiting_uploads(self) -> bool:
-        return len(self.by_site) > len(self.by_upload_id)
+        return self.is_blocked and bool(self.by_state[UpdateState.WAITING])
 
     def exclude_from_groups(self, uploads: Iterable[PendingUpload]) -> None:
         self._ungroupable_ids |= {upload.site: upload.declaration.update_id for upload in uploads}
@@ -167,7 +184,7 @@ class UploadQueue:
 
     def is_batch_due(self, config: ClusterConfig, now: float) -> bool:
         """Return whether to fold now. A larger batch costs less backup traffic per update."""
-        complete = self.list_complete_uploads()
+        complete = self.list_complete_uploads(GROUPED_DELAY_FACTOR * config.batch_size)
         if not complete:
             return False
         uploading_count = len(self.by_upload_id) - len(complete)

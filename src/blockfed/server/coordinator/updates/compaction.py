@@ -68,7 +68,7 @@ async def _compact_uploads(
     if not group.members and len(members) < 2:
         return
     for upload, member in members.items():
-        group.add_member(upload, member.term.weights)
+        context.uploads.add_to_group(upload, group, member.term.weights)
     workers = assignment.placement.workers
     await context.group.send_commands(
         workers,
@@ -83,5 +83,5 @@ async def _compact_uploads(
         bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),
     )
     for upload in members:
-        upload.summed_fraction = 1
+        context.uploads.set_summed_fraction(upload, 1)
     context.group.admission_signal.notify()

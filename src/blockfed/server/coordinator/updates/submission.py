@@ -94,6 +94,8 @@ def _advance_upload(
 ) -> UpdateStatus:
     now = get_monotonic_time()
     upload.active_at = now + request.poll_seconds - POLL_SECONDS  # silent during a longer poll
+    if upload.grant is None or upload.is_slow:  # no other reservation depends on the rate
+        context.uploads.mark_changed(upload)
     upload.bytes_per_second = request.upload_bytes_per_second
 
     if upload.grant is None or context.group.routing is None:

@@ -6,10 +6,16 @@ the deadline on half of it at most.
 
 Uploads wait in cohorts: first the accepted and persisted updates, then those of each round, oldest
 first. Rare blocks and transfer times order only the members of a cohort, so that none starves.
+
+The accounts are running totals, so a pass costs only the uploads that changed or are admitted.
 """
 
+import bisect
+import functools
+import heapq
+import itertools
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -18,9 +24,9 @@ from numpy.typing import NDArray
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.protocol.masks import contains_chunk
-from blockfed.protocol.sites import POLL_SECONDS, Declaration, UpdateState
+from blockfed.protocol.sites import POLL_SECONDS, UpdateState
 from blockfed.protocol.workers import WorkerReport
-from blockfed.server.coordinator.rules.uploads import PendingUpload
+from blockfed.server.coordinator.rules.uploads import CompactedUploads, PendingUpload
 from blockfed.server.coordinator.workers.placement import Placement
 
 SLOW_UPLOAD_SECONDS = 10
@@ -32,20 +38,25 @@ ABSENT_SITE_SECONDS = 3 * POLL_SECONDS
 OVERCOMMIT_STALL_SECONDS = 3  # longer than the interval of the workers' reports
 RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
 RARE_BLOCK_LEAD_ROUNDS = 1  # so a backlog from the previous round does not hold a rare block
+MAX_CACHED_SIZES = 1024
+DEADLINE_TOLERANCE_SECONDS = 0.01
+MEMORY, DISK, LATE_DISK = range(3)  # the rows of an account
 
 
 class _Demand(NamedTuple):
-    """What an upload needs. It is cached, because every admission visits every upload."""
+    """What an upload needs. Demands compare in the order of admission."""
 
+    priority: tuple[float, float, float, int, int, str, str]
+    upload: PendingUpload
     size: NDArray[np.int64]  # in the declared encoding
     fraction_size: NDArray[np.int64]  # the part of `size` that wide masked chunks add
     exceeds_memory: bool
-    bytes_per_second: float | None
-    seconds: float  # of the transfer at that rate
+    seconds: float  # of the transfer
     declared_second: int
-    is_confirmed: bool
-    cohort: float
-    priority: tuple[float, float, float, int, int, str]
+
+    @property
+    def needs_disk(self) -> bool:
+        return self.exceeds_memory or self.seconds > SLOW_UPLOAD_SECONDS
 
 
 class Admission:
@@ -61,7 +72,12 @@ class Admission:
         self._block_sizes: dict[tuple[str, Encoding], NDArray[np.int64]] = {}
         encoding = layout.schema.encodings.upload
         self._block_bytes = {b: layout.compute_transfer_size([b], encoding) for b in layout.blocks}
-        self._demands: dict[PendingUpload, _Demand] = {}  # in the order of admission
+        self._get_sizes = functools.lru_cache(MAX_CACHED_SIZES)(self._compute_sizes)
+        self._demands: dict[PendingUpload, _Demand] = {}
+        self._waiting: tuple[list[_Demand], list[_Demand]] = [], []  # sorted, by `needs_disk`
+        self._charges: dict[PendingUpload | CompactedUploads, NDArray[np.int64]] = {}
+        self._used = np.zeros((3, len(placement.workers)), np.int64)  # the sum of the charges
+        self._deadline = -math.inf  # for which the charges hold
         self._busy_at = -math.inf
 
     @property
@@ -71,63 +87,61 @@ class Admission:
 
     def select_uploads(
         self,
-        uploads: Collection[PendingUpload],
+        changed_uploads: Iterable[PendingUpload],
         now: float,
         seconds_to_deadline: float,
         reports: Collection[WorkerReport],
         *,
         use_disks: bool = True,
     ) -> list[PendingUpload]:
-        """Return the waiting uploads to admit, and update every upload's `is_slow`."""
-        self._update_demands(uploads, now)
-        free_memory, free_disk = self._memory_budget.copy(), self._disk_budget * use_disks
-        free_late_disk, total_budget = free_disk // 2, free_memory + free_disk
-        are_workers_idle = self._update_idle_state(reports, now)
-        admitted = [upload for upload in uploads if upload.grant]
-        for group in {upload.group for upload in admitted if upload.group}:
-            blocks = {block for u in group.members for block in u.declaration.example_counts}
-            free_memory -= sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
-            free_memory -= np.max(
-                [self._demands[u].fraction_size for u in admitted if u.group is group], axis=0
-            )
-        for upload in sorted(admitted, key=lambda upload: not upload.is_slow):
-            if upload.completion and upload.summed_fraction == 1:
-                continue
-            size = self._get_staged_size(upload)
-            is_overdue = now - upload.granted_at > SLOW_UPLOAD_SECONDS
-            if is_overdue and are_workers_idle and not upload.is_slow:
-                upload.is_slow = not upload.completion and bool((size <= free_disk).all())
-            if upload.is_slow and use_disks:
-                free_disk -= size
-                if self._demands[upload].seconds > seconds_to_deadline + now - upload.granted_at:
-                    free_late_disk -= size
-            else:
-                free_memory -= size
+        """Return the waiting uploads to admit, and set their `is_slow`.
+
+        `changed_uploads` has at least those that were added, changed or removed since the last
+        call. Each overdue one among them moves to the disk budget.
+        """
+        uploads, deadline = dict.fromkeys(changed_uploads), now + seconds_to_deadline
+        if abs(deadline - self._deadline) > DEADLINE_TOLERANCE_SECONDS:
+            uploads, self._deadline = dict.fromkeys((*self._demands, *uploads)), deadline
+        for upload in sorted(uploads, key=lambda u: bool(u.state)):  # a removed one frees its key
+            self._update_accounts(upload, now)
+        for group in dict.fromkeys(upload.group for upload in uploads if upload.group):
+            self._charge_group(group)
+        if self._update_idle_state(reports, now) and use_disks:
+            self._move_overdue_uploads(uploads, now)
+        used_memory, used_disk, used_late_disk = self._used
+        free_memory = self._memory_budget - used_memory - used_disk * (not use_disks)
+        free_disk = (self._disk_budget - used_disk) * use_disks
+        free_late_disk = (self._disk_budget // 2 - used_late_disk) * use_disks
+        total_budget = self._memory_budget + self._disk_budget * use_disks
 
         selected: list[PendingUpload] = []
+        deferred_kinds = set()  # what did not fit cannot fit later in the pass
         last_cohort = math.inf
         is_memory_full = False  # later, smaller uploads must not starve a large one
-        for upload, demand in self._demands.items():
-            if upload.grant:
-                continue
-            if demand.cohort > last_cohort:
+        fast_demands = itertools.takewhile(lambda _: not is_memory_full, self._waiting[False])
+        for demand in heapq.merge(fast_demands, self._waiting[True]):
+            if (cohort := demand.priority[0]) > last_cohort:
                 break
-            size, seconds = demand.size, demand.seconds
-            if demand.exceeds_memory or seconds > SLOW_UPLOAD_SECONDS:
+            upload, size, seconds = demand.upload, demand.size, demand.seconds
+            if demand.needs_disk:
                 is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
+                if (kind := (id(size), is_late, is_memory_full)) in deferred_kinds:
+                    continue
                 if demand.exceeds_memory and (size > total_budget).any():
                     continue  # it could never complete, and would keep the space from all others
                 # What one budget lacks for the admitted uploads, they take from the other.
                 fits_disk = (size <= free_disk + free_memory.clip(max=0)).all() and (
                     size * is_late <= free_late_disk.clip(0)
                 ).all()
-                is_first = not admitted and not selected  # one update always fits the budgets
+                is_first = not self._charges and not selected  # one update always fits the budgets
                 if fits_disk or (is_first and use_disks):
                     upload.is_slow = True
                     free_disk -= size
                     free_late_disk -= size * is_late
                     selected.append(upload)
                     continue
+                if is_memory_full or (is_late and not is_first):
+                    deferred_kinds.add(kind)
                 if is_late and not is_first:
                     continue
             is_memory_full = is_memory_full or bool(
@@ -137,7 +151,7 @@ class Admission:
                 free_memory -= size
                 selected.append(upload)
             elif demand.exceeds_memory:  # it waits for the disks, so later cohorts get none
-                last_cohort = demand.cohort
+                last_cohort = cohort
         return selected
 
     def find_excess_uploads(
@@ -148,15 +162,15 @@ class Admission:
         The grants exceed the budgets after the loss of a worker or a disk. Call this right after
         `select_uploads`.
         """
+        free_bytes, excess = self._memory_budget + self._disk_budget * use_disks, []
+        if (self._used[MEMORY] + self._used[DISK] <= free_bytes).all():
+            return []
         admitted = [upload for upload in uploads if upload.grant]
 
         def is_revocable(upload: PendingUpload) -> bool:
             is_stalled = now - upload.progressed_at > OVERCOMMIT_STALL_SECONDS
             return is_stalled and not (upload.completion or upload.group or upload.is_claimed)
 
-        if not any(map(is_revocable, admitted)):
-            return []
-        free_bytes, excess = self._memory_budget + self._disk_budget * use_disks, []
         for upload in sorted(admitted, key=lambda u: (not u.completion, u.granted_at)):
             size = self._get_staged_size(upload)
             if (size <= free_bytes).all():
@@ -180,38 +194,58 @@ class Admission:
             self._busy_at = now
         return now - self._busy_at >= MIN_IDLE_SECONDS
 
-    def _update_demands(self, uploads: Collection[PendingUpload], now: float) -> None:
-        demands, is_sorted = self._demands, True
+    def _update_accounts(self, upload: PendingUpload, now: float) -> None:
+        demand = self._demands.pop(upload, None)
+        if demand and upload not in self._charges:
+            queue = self._waiting[demand.needs_disk]
+            del queue[bisect.bisect_left(queue, demand.priority, key=lambda d: d.priority)]
+        self._used -= self._charges.pop(upload, 0)
+        if upload.state is None:
+            return
+        demand = self._compute_demand(upload, demand.declared_second if demand else int(now))
+        self._demands[upload] = demand
+        if upload.state is UpdateState.WAITING:
+            bisect.insort(self._waiting[demand.needs_disk], demand)
+        elif not upload.is_slow:
+            self._add_charge(upload, self._get_staged_size(upload), MEMORY)
+        elif demand.seconds > self._deadline - upload.granted_at:
+            self._add_charge(upload, self._get_staged_size(upload), DISK, LATE_DISK)
+        else:
+            self._add_charge(upload, self._get_staged_size(upload), DISK)
+
+    def _charge_group(self, group: CompactedUploads) -> None:
+        self._used -= self._charges.pop(group, 0)
+        if sizes := [self._demands[u].fraction_size for u in group.members if u.state]:
+            blocks = {block for u in group.members for block in u.declaration.example_counts}
+            size = sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
+            self._add_charge(group, size + np.max(sizes, axis=0), MEMORY)
+
+    def _add_charge(
+        self, holder: PendingUpload | CompactedUploads, size: NDArray[np.int64], *rows: int
+    ) -> None:
+        charge = self._charges[holder] = np.zeros(self._used.shape, np.int64)
+        for row in rows:
+            charge[row] = size
+        self._used += charge
+
+    def _move_overdue_uploads(self, uploads: Iterable[PendingUpload], now: float) -> None:
         for upload in uploads:
-            demand = demands.get(upload)
             if (
-                demand is None
-                or demand.bytes_per_second != upload.bytes_per_second
-                or demand.is_confirmed != upload.is_confirmed
+                upload.state is UpdateState.UPLOADING
+                and not upload.is_slow
+                and now - upload.granted_at > SLOW_UPLOAD_SECONDS
+                and (self._get_staged_size(upload) <= self._disk_budget - self._used[DISK]).all()
             ):
-                declared_second = demand.declared_second if demand else int(now)
-                demands[upload], is_sorted = self._compute_demand(upload, declared_second), False
-        if len(demands) > len(uploads):
-            for upload in demands.keys() - uploads:
-                del demands[upload]
-        if not is_sorted:
-            self._demands = {
-                u: demands[u] for u in sorted(demands, key=lambda u: demands[u].priority)
-            }
+                upload.is_slow = True
+                self._update_accounts(upload, now)
 
     def _compute_demand(self, upload: PendingUpload, declared_second: int) -> _Demand:
-        blocks = upload.declaration.example_counts
-        schema_encoding = self._layout.schema.encodings.upload
-        size, schema_size = (
-            np.sum([self._get_block_size(block, encoding) for block in blocks], axis=0)
-            for encoding in (upload.declaration.encoding or schema_encoding, schema_encoding)
+        blocks = tuple(upload.declaration.example_counts)
+        size, fraction_size, exceeds_memory, schema_bytes = self._get_sizes(
+            blocks, upload.declaration.encoding, upload.declaration.wide_chunks
         )
-        fraction_size = self._compute_fraction_size(upload.declaration)
-        # The budgets may have shrunk since the masking. Workers exceed them for a sole wide upload.
-        size = (size + fraction_size).clip(max=size.clip(self._memory_budget + self._disk_budget))
-        exceeds_memory = bool((size > self._memory_budget).any())
         rate = upload.bytes_per_second  # in the schema's encoding
-        seconds = int(schema_size.sum()) / rate if rate else 0
+        seconds = schema_bytes / rate if rate else 0
         site_count = min(self._site_counts[block] for block in blocks)
         rare_site_count = RARE_BLOCK_FRACTION * max(self._site_counts.values(), default=0)
         cohort: float = upload.declaration.base.number + upload.declared_staleness
@@ -226,26 +260,29 @@ class Admission:
             site_count,
             declared_second,
             upload.declaration.update_id,  # sites that declare back to back may share one link
+            upload.site,
         )
         return _Demand(
-            size,
-            fraction_size,
-            exceeds_memory,
-            rate,
-            seconds,
-            declared_second,
-            upload.is_confirmed,
-            cohort,
-            priority,
+            priority, upload, size, fraction_size, exceeds_memory, seconds, declared_second
         )
 
-    def _compute_fraction_size(self, declaration: Declaration) -> NDArray[np.int64]:
-        size = np.zeros_like(self._memory_budget)
-        for block in declaration.example_counts if declaration.wide_chunks else ():
+    def _compute_sizes(
+        self, blocks: tuple[str, ...], declared_encoding: Encoding | None, wide_chunks: str
+    ) -> tuple[NDArray[np.int64], NDArray[np.int64], bool, int]:
+        """Return a demand's sizes, `exceeds_memory`, and the bytes in the schema's encoding."""
+        schema_encoding = self._layout.schema.encodings.upload
+        size, schema_size = (
+            np.sum([self._get_block_size(block, encoding) for block in blocks], axis=0)
+            for encoding in (declared_encoding or schema_encoding, schema_encoding)
+        )
+        fraction_size = np.zeros_like(self._memory_budget)
+        for block in blocks if wide_chunks else ():
             for chunk in self._layout.blocks[block].trainable_chunks:
-                if contains_chunk(declaration.wide_chunks, chunk.index):
-                    size[self._owners[chunk.index]] += chunk.size
-        return size
+                if contains_chunk(wide_chunks, chunk.index):
+                    fraction_size[self._owners[chunk.index]] += chunk.size
+        # The budgets may have shrunk since the masking. Workers exceed them for a sole wide upload.
+        size = (size + fraction_size).clip(max=size.clip(self._memory_budget + self._disk_budget))
+        return size, fraction_size, bool((size > self._memory_budget).any()), int(schema_size.sum())
 
     def _get_block_size(self, block: str, encoding: Encoding) -> NDArray[np.int64]:
         if (size := self._block_sizes.get((block, encoding))) is None:

@@ -32,6 +32,9 @@ from blockfed.server.coordinator.workers.link_history import LinkHistory
 from blockfed.server.coordinator.workers.stragglers import StragglerDetector
 
 RECONCILE_INTERVAL_SECONDS = 1
+# A reconcile lists every upload, so one after each batch would cost the square of their number.
+MAX_UNDELAYED_UPLOAD_COUNT = 1000
+RECONCILE_SECONDS_PER_UPLOAD = 5e-5
 RETRY_INTERVAL_SECONDS = 0.2
 CHECKS_PER_TIMEOUT = 40
 MIN_REPORTING_SITES = 2
@@ -372,6 +375,8 @@ class WorkerPool:
             )
             self._record_answer(member)
             self._handle_report(member, report)
+            if (id_count := len(command.live_upload_ids or ())) > MAX_UNDELAYED_UPLOAD_COUNT:
+                await asyncio.sleep(id_count * RECONCILE_SECONDS_PER_UPLOAD)
             if generation == self._generation:
                 await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
 
