@@ -58,7 +58,8 @@ class Leadership:
         self._requested_at = 0.0  # the last renewal from the caller's loop
         self._started_sequence = record.sequence
         self._required_sequence = record.sequence
-        self._changed = Signal()
+        self._changed = Signal()  # a write has ended
+        self._requested = Signal()  # separate, so that a request wakes no other request
 
     async def write_transaction(self, transaction: Transaction) -> bool:
         """Apply `transaction`. Returns False if one of its own comparisons failed.
@@ -74,6 +75,7 @@ class Leadership:
             return await run_on_loop(self._store_loop, self._write_serially(transaction))
         except BaseException:
             self.is_lost = True
+            self._requested.notify()
             raise
         finally:
             self._changed.notify()
@@ -94,7 +96,7 @@ class Leadership:
     async def confirm_leadership(self, timeout: float) -> bool:
         """Return whether a write that started after this call succeeded within `timeout`."""
         sequence = self._required_sequence = self._started_sequence + 1
-        self._changed.notify()
+        self._requested.notify()
         await self._changed.wait_until(
             lambda: self._record.sequence >= sequence or self.is_lost, timeout
         )
@@ -115,7 +117,7 @@ class Leadership:
         while True:
             self._requested_at = get_monotonic_time()
             await self.write_transaction(Transaction())
-            await self._changed.wait_until(
+            await self._requested.wait_until(
                 lambda: self._required_sequence > self._record.sequence or self.is_lost,
                 RENEWAL_INTERVAL_SECONDS,
             )
