@@ -16,7 +16,7 @@ from blockfed.protocol.rpc import Address, Network, Peer
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.workers import Reconcile, WorkerInfo, WorkerReport
-from blockfed.server.coordinator.recovery.witnesses import WitnessTable
+from blockfed.server.coordinator.recovery.witnesses import AttestationCache, WitnessTable
 from blockfed.server.coordinator.rules.aggregation import Aggregation
 from blockfed.server.coordinator.rules.schedule import Schedule
 from blockfed.server.coordinator.rules.uploads import CompactedUploads
@@ -65,7 +65,7 @@ class LeaderContext(LeaderTerm):
         self.aggregation = Aggregation()
         self.masking_hints = MaskingHints(state_store)
         self.persisted = PersistenceTracker(state_store)
-        self.witnesses = witnesses
+        self.attestations = AttestationCache(witnesses, state_store)
         self.prober = prober
         self._throttle = throttle
         self._sequence = itertools.count(1)
@@ -237,7 +237,7 @@ class LeaderContext(LeaderTerm):
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,
             is_needed=self._is_worker_needed(worker),
-            attestation=self.witnesses.attest_state(self.state_store),
+            attestation=self.attestations.attest_state(),
             is_closing=self.is_closing,
         )
 

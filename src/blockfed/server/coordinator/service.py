@@ -21,7 +21,7 @@ from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Re
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_version
-from blockfed.protocol.witnesses import WitnessReport
+from blockfed.protocol.witnesses import Attestation, WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
 from blockfed.server.coordinator.context import LeaderContext
@@ -150,7 +150,7 @@ class Coordinator:
 
         async def handle_request(peer: Peer, request: Request) -> Reply:
             if isinstance(request, WitnessReport):  # whether or not this replica leads
-                self._witnesses.record_report(peer, request.attestation)
+                self._record_attestation(peer, request.attestation)
             elif isinstance(request, workers.WorkerInfo):
                 self._prober.record_registration(peer, request)
             try:
@@ -279,9 +279,14 @@ class Coordinator:
             await backoff.sleep()
         raise LeadershipLostError("no majority stored the initial version")
 
+    def _record_attestation(self, peer: Peer, attestation: Attestation | None) -> None:
+        cache = self.context.attestations if self.context and peer.role is Role.SITE else None
+        if attestation and not (cache and cache.is_redundant(attestation)):
+            self._witnesses.record_report(peer, attestation)
+
     async def _get_context(self) -> LeaderContext:
         await self.election.wait_for_takeover()  # or it would refer the caller to the lost leader
-        if self.election.leader == self._name and not self.find_loss():
+        if self.election.leader == self._name and not (self.context or self.find_loss()):
             await self._term_started.wait_until(
                 lambda: bool(self.context), TERM_START_TIMEOUT_SECONDS
             )
@@ -302,7 +307,7 @@ async def _get_attested_version(
 ) -> sites.VersionOffer:
     offer = await api.versions.get_version(context, peer, request)
     state = context.state_store.state
-    attestation = context.witnesses.attest_state(context.state_store)
+    attestation = context.attestations.attest_state()
     digest = state.announcement.digest
     if digest and state.lost_versions:  # a new digest makes a site repeat its lost adoption report
         cluster_id = attestation.claims.cluster_id

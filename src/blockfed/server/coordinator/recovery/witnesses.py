@@ -1,5 +1,6 @@
 """Issues attestations, and verifies those that workers, sites and other replicas return."""
 
+from collections import deque
 from collections.abc import Collection, Sequence
 
 from blockfed.concurrency import get_monotonic_time
@@ -16,6 +17,7 @@ from blockfed.server.metadata.evidence import DiskEvidence
 
 # A worker reports 2 s after its last contact with a leader, and a waiting site every second.
 REPORT_TIMEOUT_SECONDS = 3
+CACHED_ATTESTATION_COUNT = 32
 
 
 class WitnessTable:
@@ -28,7 +30,7 @@ class WitnessTable:
         """
         self.disk_evidence = disk_evidence or DiskEvidence()  # empty with an external etcd
         self.changed = self.disk_evidence.changed
-        self._keys = keys
+        self.keys = keys
         self._attestations: dict[str, Attestation] = {}  # by witness
         # With their witnesses, by action digest. A witness's next report does not replace these.
         self._unverified_actions: dict[Digest, tuple[str, AttestationClaims]] = {}
@@ -61,11 +63,11 @@ class WitnessTable:
             first_valid_number=state.first_valid_number,
             epoch=epoch,
         )
-        return Attestation.sign_claims(claims, self._keys[0])
+        return Attestation.sign_claims(claims, self.keys[0])
 
     def record_report(self, peer: Peer, attestation: Attestation | None) -> None:
         """Record what `peer` has seen. An attestation with an invalid signature has no effect."""
-        if attestation and any(map(attestation.is_signed_with, self._keys)):
+        if attestation and any(map(attestation.is_signed_with, self.keys)):
             if peer.role is Role.WORKER:
                 self._attesting_workers.add(peer.name)
             witness = f"{peer.role}/{peer.name}"
@@ -121,6 +123,36 @@ class WitnessTable:
                     self._lost_actions[digest] = witness, claims
                     self.changed.notify()
             self._unverified_actions.pop(digest, None)
+
+
+class AttestationCache:
+    """The recent attestations of one term. Every site returns one of them with each request."""
+
+    def __init__(self, witnesses: WitnessTable, state_store: StateStore) -> None:
+        self._witnesses = witnesses
+        self._state_store = state_store
+        self._inputs: object = None
+        self._issued: deque[Attestation] = deque(maxlen=CACHED_ATTESTATION_COUNT)  # newest first
+        self._returned: deque[tuple[str, str]] = deque(maxlen=CACHED_ATTESTATION_COUNT)
+
+    def attest_state(self) -> Attestation:
+        state_store, witnesses = self._state_store, self._witnesses
+        generations = dict(witnesses.disk_evidence.member_generations)
+        inputs = state_store.state, state_store.action_count, generations, witnesses.keys[0]
+        if inputs != self._inputs:
+            attestation = witnesses.attest_state(state_store)
+            if not self._issued or attestation != self._issued[0]:
+                self._issued.appendleft(attestation)
+        self._inputs = inputs
+        return self._issued[0]
+
+    def is_redundant(self, attestation: Attestation) -> bool:
+        """Return whether this term has issued `attestation`, and has already had it returned."""
+        if (key := (attestation.signature, attestation.content)) in self._returned:
+            return True
+        if any(key == (issued.signature, issued.content) for issued in self._issued):
+            self._returned.appendleft(key)
+        return False
 
 
 async def _find_action(claims: AttestationClaims, state_store: StateStore) -> Action | None:
