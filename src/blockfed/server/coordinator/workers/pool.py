@@ -375,10 +375,11 @@ class WorkerPool:
             )
             self._record_answer(member)
             self._handle_report(member, report)
-            if (id_count := len(command.live_upload_ids or ())) > MAX_UNDELAYED_UPLOAD_COUNT:
-                await asyncio.sleep(id_count * RECONCILE_SECONDS_PER_UPLOAD)
             if generation == self._generation:
                 await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
+            if (id_count := len(command.live_upload_ids or ())) > MAX_UNDELAYED_UPLOAD_COUNT:
+                due_at = answered_at + id_count * RECONCILE_SECONDS_PER_UPLOAD
+                await asyncio.sleep(due_at - get_monotonic_time())
 
     def _record_answer(self, member: WorkerEntry) -> None:
         was_suspect, member.is_waiting = member.is_suspect, False
