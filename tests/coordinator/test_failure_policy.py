@@ -29,7 +29,9 @@ def list_eligible_names(pauses, seconds, names="abc", machines=None):
     async def run_pool():
         pool, _ = create_pool(timeout=6, names=names)
         pool._network, pool._on_report = SimpleNamespace(call=call_worker), lambda *_: None
-        pool._build_reconcile = lambda _: SimpleNamespace(revoked_credentials=())
+        pool._build_reconcile = lambda _: SimpleNamespace(
+            revoked_credentials=(), live_upload_ids=()
+        )
         for member, machine in zip(pool.members.values(), machines or names, strict=True):
             member.info = member.info.replace(machine=machine)
         await run_until_first(pool.run(), asyncio.sleep(seconds))
