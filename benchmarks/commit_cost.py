@@ -77,9 +77,9 @@ def read_counters(cluster: LocalCluster, model_bytes: float) -> dict[str, float]
 
 
 def wait_for_idle_disk(cluster: LocalCluster) -> None:
-    replica, written_bytes = psutil.Process(cluster.replicas[0].pid), -np.inf
-    while (current := replica.io_counters().write_bytes) > written_bytes + (1 << 20):
-        written_bytes = current
+    directory, paths = cluster.replicas[0].data_directory / "chunks", None
+    while (current_paths := set(directory.iterdir())) != paths:
+        paths = current_paths
         time.sleep(1)
 
 
@@ -115,7 +115,12 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         paths = write_inputs(arguments, Path(name))
         with LocalCluster(
-            *paths, name, arguments.replicas, arguments.workers, partitionable=False
+            *paths,
+            name,
+            arguments.replicas,
+            arguments.workers,
+            partitionable=False,
+            planned_site_count=1,
         ) as cluster:
             paths[1].unlink()
             with Client(cluster.enroll_site("site")) as client:

@@ -6,6 +6,7 @@ from safetensors.numpy import load_file
 from blockfed import Client
 from blockfed.server.cluster.backup import write_backup
 from blockfed.testing import LocalCluster
+from blockfed.testing.faults.chunk_files import corrupt_chunk
 from tests.control.harness import CONFIG, TENSOR_NAMES
 from tests.control.test_restore import TIMEOUT, move_data_aside, restore_cluster
 from tests.support import write_init_inputs
@@ -41,7 +42,11 @@ def test_chained_versions_are_exported_rolled_back_and_restored(tmp_path):
         assert_exports([4, 5])
         write_backup(operator, tmp_path / "backup", TIMEOUT)
 
-        restore_cluster(cluster, 5, move_data_aside(cluster, tmp_path / "survivor"))
+        initial_digest = operator.get_record(0, TIMEOUT).manifest.blocks["trunk"].chunks[0].digest
+        survivor = move_data_aside(cluster, tmp_path / "survivor")
+        corrupt_chunk(survivor, initial_digest)  # its steps then need the backup's copy
+
+        restore_cluster(cluster, 5, survivor)
         assert not snapshot_path.exists()
         assert_exports([4, 5])
 

@@ -282,3 +282,20 @@ def test_steps_that_form_a_cycle_need_a_whole_chunk(tmp_path):
 
     assert store.list_missing_digests([low, high]) == sorted([low, high])
     assert store.read_chunk(high) is None
+
+
+@pytest.mark.parametrize(("damage", "number"), [("base", 0), ("deleted base", 0), ("index", 1)])
+def test_chain_continues_from_a_revision_in_a_backup(tmp_path, damage, number):
+    storage = build_storage(tmp_path, model := Model("int4", chunk_count=2), 4)
+    DAMAGES[damage](storage.chunks.directory, find_longest_chain(storage))
+    backup = ChunkStore(tmp_path / "backup")
+    for digest in model.records[number].chunk_digests:
+        backup.write_chunk(digest, model.contents[digest])
+    survivor = ChunkStore(storage.chunks.directory, is_read_only=True)
+    digests = model.records[-1].chunk_digests
+    assert not all(map(survivor.read_chain, digests))
+
+    survivor.add_backup(backup)
+
+    assert digests <= survivor.list_digests()
+    assert all(len(survivor.read_chain(digest)) == 4 - number for digest in digests)

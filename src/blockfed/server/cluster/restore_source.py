@@ -6,17 +6,15 @@ from pathlib import Path
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.server.cluster.backup_directory import VersionDirectory
-from blockfed.server.replica.packs import PackItem
 from blockfed.server.replica.record_store import UNKNOWN_DIGEST
 
 logger = logging.getLogger(__name__)
 
 
 class RestoreSource:
-    """Each record and each chunk comes from the first directory in which it is intact."""
+    """Each record, chunk and step comes from a directory in which it is intact."""
 
     def __init__(
         self, backup_directory: Path, backup_version: VersionId, survivor_directory: Path | None
@@ -24,7 +22,10 @@ class RestoreSource:
         paths = filter(None, (survivor_directory, backup_directory))
         self._directories = [VersionDirectory(path, is_read_only=True) for path in paths]
         self.description = " and ".join(str(directory.path) for directory in self._directories)
-        self.chunk_digests = {d for each in self._directories for d in each.chunks.list_digests()}
+        self.chunks = self._directories[0].chunks
+        if survivor_directory:
+            self.chunks.add_backup(self._directories[1].chunks)
+        self.chunk_digests = self.chunks.list_digests()
         self._versions = self._directories[-1].list_versions()  # in the files' names
         self.latest = backup_version  # the version to restore
         survivor_versions = self._directories[0].list_versions() if survivor_directory else {}
@@ -46,14 +47,6 @@ class RestoreSource:
     def read_version(self, number: int) -> VersionRecord | None:
         version = self._chain.get(number) or self._versions.get(number)
         return self.read_record(version) if version else None
-
-    def read_chunk(self, digest: Digest) -> memoryview | None:
-        payloads = (directory.chunks.read_chunk(digest) for directory in self._directories)
-        return next((payload for payload in payloads if payload is not None), None)
-
-    def read_chunk_chain(self, digest: Digest) -> list[PackItem] | None:
-        chains = (directory.chunks.read_chain(digest) for directory in self._directories)
-        return next(filter(None, chains), None)
 
     def walk_chain(self, first_number: int = 0) -> Iterator[tuple[VersionId, VersionRecord | None]]:
         """Yield `latest` and its ancestors. Below a lost record, a file's name has the digest."""
@@ -85,7 +78,9 @@ class RestoreSource:
             if (
                 record
                 and record.chunk_digests <= self.chunk_digests
-                and all(self.read_chunk(digest) is not None for digest in record.chunk_digests)
+                and all(
+                    self.chunks.read_chunk(digest) is not None for digest in record.chunk_digests
+                )
             ):
                 if number < max(versions):
                     message = "versions %d to %d are not restored: %s lack intact files of each"

@@ -115,7 +115,7 @@ class VersionCopy:
         if version is None or (record := self._source.read_record(version)) is None:
             return False
         for digest in record.chunk_digests - self._copied_digests:
-            if (items := self._source.read_chunk_chain(digest)) is None:
+            if (items := self._source.chunks.read_chain(digest)) is None:
                 return False
             self._copy_chain(items)
         return True

@@ -61,14 +61,24 @@ class ChunkStore:
         self.corrupt_count = 0
         self._keeps_reserve = keeps_reserve
         self._is_read_only = is_read_only
-        self._lock = threading.Lock()  # of `_index` and `_unreadable`
+        self._lock = threading.Lock()  # of the following state
         self._index = PackIndex()
         # These count as missing. They are not deleted, because an I/O error may be temporary.
         self._unreadable: set[Extent] = set()
+        self._file_digests: set[Digest] = set()  # as of the last scan
+        # A replica repeats both calls every few seconds, and a large model has a million digests.
+        self._present_digests: set[Digest] = set()  # found by `list_missing_digests` since a loss
+        self._last_collection: object = None  # the arguments and the result of `remove_except`
         self._unloaded_packs = self._list_names()[1]
         for path in () if is_read_only else directory.glob(f"*{TEMPORARY_SUFFIX}"):
             path.unlink()
         self._load_packs()
+
+    def add_backup(self, backup: "ChunkStore") -> None:
+        """Let this read-only store also read the files of `backup`, and start chains at them."""
+        for digest in backup._list_names()[0]:
+            path = os.path.abspath(backup._get_path(digest))
+            self._index.add_pack(path, [Extent(digest, path)])
 
     def write_chunk(self, digest: Digest, payload: memoryview) -> None:
         self._check_reserve(payload.nbytes)
@@ -150,7 +160,14 @@ class ChunkStore:
     def list_missing_digests(self, digests: Iterable[Digest]) -> list[Digest]:
         file_digests = self._scan_directory()
         with self._lock:
-            return sorted(set(digests) - self._index.list_reachable(file_digests, self._unreadable))
+            unknown, index = set(digests) - self._present_digests, self._index
+            if MAX_STEPS_PER_CHUNK * len(unknown) > len(self._present_digests):
+                found = index.list_reachable(file_digests, self._unreadable)
+            else:
+                has_file = file_digests.__contains__
+                found = {d for d in unknown if index.find_chain(d, has_file, self._unreadable)}
+            self._present_digests |= found
+        return sorted(unknown - found)
 
     def remove_except(self, kept_digests: Iterable[Digest]) -> None:
         """Remove what no chain to `kept_digests` needs. A pack goes with its last live extent."""
@@ -158,6 +175,13 @@ class ChunkStore:
         file_digests = self._scan_directory()
         with self._lock:
             kept_digests = set(kept_digests)
+            if self._last_collection == (
+                kept_digests,
+                file_digests,
+                self._index.packs.keys(),
+                self._unreadable,
+            ):
+                return
             if self._unloaded_packs and not kept_digests.issubset(
                 self._index.list_reachable(file_digests, self._unreadable)
             ):
@@ -165,10 +189,19 @@ class ChunkStore:
             payloads = self._index.list_payloads(file_digests, self._unreadable)
             names = sorted(file_digests - self._index.retain_chains(kept_digests, payloads))
             names += [name for name, pack in self._index.packs.items() if not pack.extents]
+            self._present_digests &= kept_digests
+            self._file_digests = file_digests = file_digests.difference(names)
+            result = (
+                kept_digests,
+                file_digests,
+                self._index.packs.keys() - names,
+                set(self._unreadable),
+            )
         if names:
             self.sync_chunks()  # a snapshot must be durable before the chain that it replaces goes
         for name in names:
             self._remove_file(name)
+        self._last_collection = result
 
     def compact_packs(self, new_version_count: int) -> None:
         """Rewrite the packs that are damaged, or mostly dead and no longer shrinking.
@@ -224,6 +257,7 @@ class ChunkStore:
         logger.error("%s in %s is corrupt", extent.digest, self._get_path(extent.file_name))
         with self._lock:
             self._index.remove_extent(extent, is_corrupt=True)
+            self._present_digests.clear()
         self.corrupt_count += 1
         return None
 
@@ -247,8 +281,7 @@ class ChunkStore:
             finally:
                 os.close(descriptor)
         except FileNotFoundError:
-            with self._lock:
-                self._index.remove_pack(file_name)
+            self._forget_packs([file_name])
         except OSError as error:
             self._mark_unreadable(extent, str(error))
         return None
@@ -276,10 +309,18 @@ class ChunkStore:
         with self._lock:
             known_names = set(self._index.packs)
         file_digests, pack_names = self._list_names()
+        self._forget_packs(name for name in known_names - pack_names if name.endswith(PACK_SUFFIX))
         with self._lock:
-            for name in known_names - pack_names:
-                self._index.remove_pack(name)
+            if not self._file_digests <= file_digests:
+                self._present_digests.clear()
+            self._file_digests = file_digests
         return file_digests
+
+    def _forget_packs(self, lost_names: Iterable[str]) -> None:
+        with self._lock:
+            for name in self._index.packs.keys() & lost_names:
+                self._index.remove_pack(name)
+                self._present_digests.clear()
 
     def _list_names(self) -> tuple[set[Digest], set[str]]:
         """Return the names of the chunks' files and of the packs."""
@@ -301,6 +342,7 @@ class ChunkStore:
             if extent not in self._unreadable:
                 logger.error("cannot read %s: %s", self._get_path(extent.file_name), reason)
                 self._unreadable.add(extent)
+                self._present_digests.clear()
                 self.corrupt_count += 1
 
     def _check_reserve(self, size: int) -> None:
@@ -313,6 +355,7 @@ class ChunkStore:
 
     def _remove_corrupt_file(self, file_name: str) -> None:
         logger.error("%s is corrupt", self._get_path(file_name))
+        self._forget_packs([file_name])
         self._remove_file(file_name)
         self.corrupt_count += 1
 
@@ -329,4 +372,4 @@ class ChunkStore:
 
     def _get_path(self, file_name: str) -> str:
         """Not a `Path`, which interns its parts. Python 3.12 never frees an interned string."""
-        return f"{self.directory}/{file_name}"
+        return os.path.join(self.directory, file_name)

@@ -84,6 +84,7 @@ class VersionStore:
         self._collection_lock = asyncio.Lock()
         self._archived_numbers: set[int] = set()  # retained for long, and no longer recent
         self._recent_lossy_steps: set[Digest] = set()  # of the other retained versions
+        self._retained_digests: set[Digest] = set()  # those steps, and every retained chunk
         # Each version whose due snapshots are written, and whether it was archived by then.
         self._snapshotted_versions: set[tuple[int, bool]] = set()
         self._compacted_number: int | None = None  # the latest version at the last compaction
@@ -136,11 +137,7 @@ class VersionStore:
                 )
             except MissingRecordError:
                 unreadable_numbers.add(number)
-        self._retained = retained
-        self._archived_numbers = state.archived_versions - state.recent_versions
-        self._recent_lossy_steps = set[Digest]().union(
-            *(retained[number].lossy_steps for number in retained.keys() - self._archived_numbers)
-        )
+        self._set_retained_versions(retained, state.archived_versions - state.recent_versions)
         await self._protect_unknown_chunks(unreadable_numbers)
         await self._collect_garbage(state.latest.number)
         missing_numbers = await self._history.save_records(state.retained_versions)
@@ -148,9 +145,9 @@ class VersionStore:
             self._records.remove_candidates, state.latest.number, missing_numbers
         )
 
-        lossy_steps = self._recent_lossy_steps
-        all_digests = lossy_steps.union(*(c.chunk_digests for c in self._retained.values()))
-        missing_digests = await asyncio.to_thread(self._chunks.list_missing_digests, all_digests)
+        missing_digests = await asyncio.to_thread(
+            self._chunks.list_missing_digests, self._retained_digests
+        )
         self._stored_numbers = {
             n for n in self._stored_numbers if n in retained or n > state.latest.number
         }
@@ -170,7 +167,9 @@ class VersionStore:
                 logger.warning("cannot copy version %d: %s", number, error)
                 incomplete_numbers.append(number)
         if skipped_number is None:
-            await self._copy_steps(dict.fromkeys(lossy_steps.intersection(missing_digests)))
+            await self._copy_steps(
+                dict.fromkeys(self._recent_lossy_steps.intersection(missing_digests))
+            )
         return sorted(incomplete_numbers)[::-1], sorted({*unreadable_numbers, *missing_numbers})
 
     async def compact_versions(self, latest_number: int) -> None:
@@ -195,6 +194,16 @@ class VersionStore:
             if entry := content.exact_steps.get(digest):
                 return entry
         return None
+
+    def _set_retained_versions(
+        self, retained: dict[int, _VersionContent], archived_numbers: set[int]
+    ) -> None:
+        if (retained, archived_numbers) != (self._retained, self._archived_numbers):
+            self._retained, self._archived_numbers = retained, archived_numbers
+            steps = (retained[number].lossy_steps for number in retained.keys() - archived_numbers)
+            chunks = (content.chunk_digests for content in retained.values())
+            self._recent_lossy_steps = set[Digest]().union(*steps)
+            self._retained_digests = self._recent_lossy_steps.union(*chunks)
 
     async def _write_snapshots(self, number: int, is_archived: bool) -> bool:
         """Return whether any snapshot of version `number` was due."""
@@ -237,11 +246,10 @@ class VersionStore:
             self._candidates = {n: c for n, c in self._candidates.items() if n > latest_number}
             now = get_monotonic_time()
             self._reservations = {d: end for d, end in self._reservations.items() if end > now}
-            kept_digests = self._recent_lossy_steps.union(
+            kept_digests = self._retained_digests.union(
                 self._reservations,
                 *self._protected_digests.values(),
                 *self._pinned_bases.values(),
-                *(content.chunk_digests for content in self._retained.values()),
             )
             for content in self._candidates.values():
                 kept_digests.update(content.chunk_digests, content.lossy_steps)
