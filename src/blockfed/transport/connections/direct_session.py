@@ -30,6 +30,8 @@ except ImportError:  # installed without a C compiler
         _records = None
 
 RECORD_OVERHEAD_BYTES = 22  # header, content type and tag
+# A client generates a key for the first one only. OpenSSL's default adds two unused keys.
+KEY_EXCHANGE_GROUPS = b"X25519MLKEM768:X25519:P-256"
 NATIVE_FUNCTION_NAMES = (
     *("SSL_read", "SSL_write", "SSL_get_error", "SSL_set_bio", "BIO_s_mem", "BIO_new"),
     *("BIO_new_mem_buf", "BIO_set_mem_eof_return", "BIO_get_mem_data", "BIO_read", "BIO_write"),
@@ -66,6 +68,8 @@ class DirectTlsSession(TlsSession):
         )
         self._ciphertext = None  # keeps the memory of the incoming BIO alive
         lib.SSL_clear_mode(self._handle, lib.SSL_MODE_ENABLE_PARTIAL_WRITE)
+        if server_name and not lib.SSL_set1_curves_list(self._handle, KEY_EXCHANGE_GROUPS):
+            _clear_errors()  # an OpenSSL before 3.5 keeps its default
 
     def advance_handshake(self) -> bool:
         result = lib.SSL_do_handshake(self._handle)
