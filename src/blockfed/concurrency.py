@@ -71,6 +71,8 @@ class Signal:
 
     async def wait_until(self, condition: Callable[[], bool], timeout: float | None = None) -> bool:
         """Wait until `condition()` is true or `timeout` expires, and return its last value."""
+        if condition():  # most requests need no timer
+            return True
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout):
                 while not condition():

@@ -8,7 +8,7 @@ from pydantic import JsonValue
 
 from blockfed.model.codec import Encoding
 from blockfed.model.evaluation import Evaluations
-from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.model.record import EMPTY_DICT, OMIT_IF_EMPTY, Record
 
 
 class Quantity(StrEnum):
@@ -29,15 +29,15 @@ class AcceptedUpdate(Record):
     norms: dict[str, float]  # of the parameter delta, by block that has one
     metrics: dict[str, float]
     buffer_only_blocks: tuple[str, ...] = ()  # without weight in the blocks' parameters
-    buffer_norms: dict[str, float] = {}  # by declared block that has buffers
+    buffer_norms: dict[str, float] = EMPTY_DICT  # by declared block that has buffers
     step_count: int | None = None
-    trained_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # as in `Declaration`
+    trained_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = EMPTY_DICT  # as in `Declaration`
     unchanged_mask: Annotated[str, OMIT_IF_EMPTY] = ""  # as in `Declaration`
     # By block: the lower count with which the guard weights the update.
-    limited_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
+    limited_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = EMPTY_DICT
     encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None  # as declared, from feature level 2
     # By block, for a masked update: the signed weight, which the site has applied.
-    applied_weights: Annotated[dict[str, float], OMIT_IF_EMPTY] = {}
+    applied_weights: Annotated[dict[str, float], OMIT_IF_EMPTY] = EMPTY_DICT
 
     def get_samples(self, block: str) -> dict[Quantity, float]:
         """Return each quantity of `block`, or 0 if the update has none."""

@@ -25,6 +25,8 @@ PositiveNumber = Annotated[float, Field(gt=0, allow_inf_nan=False)]
 # For a field that an older release refuses: a record encodes it only if it has content.
 OMIT_IF_EMPTY = Field(exclude_if=lambda value: not value)
 OMIT_IF_NONE = Field(exclude_if=lambda value: value is None)
+# For frequent messages: pydantic would call `deepcopy` on a literal default.
+EMPTY_DICT: Any = Field(default_factory=dict)
 
 
 class Record(BaseModel):

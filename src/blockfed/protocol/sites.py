@@ -19,6 +19,7 @@ from blockfed.model.codec import Encoding, Payload
 from blockfed.model.config import MAX_BLOCK_COUNT
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import (
+    EMPTY_DICT,
     OMIT_IF_EMPTY,
     Count,
     Digest,
@@ -78,15 +79,15 @@ class Declaration(Record):
         dict[Name | Literal["*"], Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]],
         Field(max_length=MAX_TRAINED_COUNT_KEYS),
         OMIT_IF_EMPTY,
-    ] = {}
+    ] = EMPTY_DICT
     # The parameters whose delta is zero. Bit N stands for the schema's Nth tensor.
     unchanged_mask: Annotated[
         str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=1 << 16), OMIT_IF_EMPTY
     ] = ""
     # Only a masked update has these four. The L2 norms are unweighted, by block.
     envelope: Annotated[Envelope | None, OMIT_IF_EMPTY] = None
-    norms: Annotated[Norms, OMIT_IF_EMPTY] = {}
-    buffer_norms: Annotated[Norms, OMIT_IF_EMPTY] = {}
+    norms: Annotated[Norms, OMIT_IF_EMPTY] = EMPTY_DICT
+    buffer_norms: Annotated[Norms, OMIT_IF_EMPTY] = EMPTY_DICT
     wide_chunks: ChunkSet = ""  # as in `MaskingParameters`
 
 

@@ -9,7 +9,7 @@ from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.codec import Encoding
 from blockfed.model.config import OptimizerSettings
 from blockfed.model.manifest import StoredChunk
-from blockfed.model.record import OMIT_IF_EMPTY, PositiveNumber, Record
+from blockfed.model.record import EMPTY_DICT, OMIT_IF_EMPTY, PositiveNumber, Record
 from blockfed.model.schema import SchemaExtension, TensorKind
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
@@ -111,8 +111,8 @@ class StagedSummary(Record):
 
     chunk_count: int = 0
     checksum: int = 0
-    squared_norms: dict[str, float] = {}  # of the parameter chunks, by block
-    squared_buffer_norms: dict[str, float] = {}
+    squared_norms: dict[str, float] = EMPTY_DICT  # of the parameter chunks, by block
+    squared_buffer_norms: dict[str, float] = EMPTY_DICT
     non_finite_chunk_index: int | None = None
     range_fault: str | None = None
     foreign_indexes: tuple[int, ...] = ()  # of the staged chunks that other workers own
@@ -129,7 +129,7 @@ class FoldMember(Record):
     weights: dict[str, float]  # by block
     buffer_only_blocks: tuple[str, ...] = ()
     # By chunk index: the ID of the worker whose staged copy counts, if that is not the owner.
-    delegates: Annotated[dict[int, str], OMIT_IF_EMPTY] = {}
+    delegates: Annotated[dict[int, str], OMIT_IF_EMPTY] = EMPTY_DICT
 
 
 class Compact(ShardCommand):

@@ -37,6 +37,8 @@ def check_encoding(
     """Return the frame's encoding: the declared one, or an exact one that takes no more bytes."""
     expected = chunk.select_encoding(declared or chunk.upload_encoding)
     word_count = chunk.value_count * (1 + is_wide)
+    if header.encoding is expected and expected.is_payload_size(header.size, word_count):
+        return expected
     expected_size = expected.get_payload_size(word_count)
     encoding = header.encoding or chunk.infer_legacy_encoding(declared, header.size)
     is_exact = encoding.is_exact and chunk.select_encoding(encoding) is encoding
@@ -274,7 +276,10 @@ class Staging:
         if not terms or originals != {i: self._get_chunk(i, chunk) for i in originals}:
             return  # another attempt has replaced them
         weights = {member.upload_id: member.weights[chunk.block] for member in members}
-        weighted_sum = StagedSum(weights, encode_values(fold_payloads(None, terms), encoding))
+        payload, weight = terms[0]
+        if len(terms) > 1 or weight != 1 or payload.encoding is not encoding:
+            payload = encode_values(fold_payloads(None, terms), encoding)
+        weighted_sum = StagedSum(weights, payload)
         for upload_id, staged in originals.items():
             upload = self.uploads[upload_id]
             upload.group_id = group_id

@@ -94,19 +94,20 @@ class UploadHandlers:
             upload.discarded_chunk_count = 0
 
     def validate_header(self, grant: Grant, header: FrameHeader) -> tuple[Chunk, Encoding]:
+        declaration = grant.declaration
         if header.index >= len(self._layout.chunks):
-            if not grant.declaration.example_counts.keys() <= self._layout.blocks.keys():
+            if not declaration.example_counts.keys() <= self._layout.blocks.keys():
                 detail = f"{self._state.info.address} has not learned of the model's extension yet"
                 raise RequestError(ErrorCode.STALE_GRANT, detail)
             raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no chunk {header.index}")
         chunk = self._layout.chunks[header.index]
-        if chunk.block not in grant.declaration.example_counts:
+        if chunk.block not in declaration.example_counts:
             detail = f"chunk {chunk.index} belongs to the undeclared block {chunk.block!r}"
-        elif chunk.is_parameter_of(grant.declaration.buffer_only_blocks):
+        elif chunk.is_parameter_of(declaration.buffer_only_blocks):
             detail = f"chunk {chunk.index} holds parameters of a block declared with buffers only"
         elif chunk.kind is TensorKind.CONSTANT:
             detail = f"chunk {chunk.index} holds constants, which are never uploaded"
         else:
-            is_wide = contains_chunk(grant.declaration.wide_chunks, chunk.index)
-            return chunk, check_encoding(chunk, grant.declaration.encoding, header, is_wide=is_wide)
+            is_wide = contains_chunk(declaration.wide_chunks, chunk.index)
+            return chunk, check_encoding(chunk, declaration.encoding, header, is_wide=is_wide)
         raise RequestError(ErrorCode.BAD_REQUEST, detail)

@@ -2,7 +2,7 @@
 
 import logging
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -213,9 +213,10 @@ def _measure_uploads(
 
 
 def _combine_norms(squared_norms: Iterable[Mapping[str, float]]) -> dict[str, float]:
-    totals: Counter[str] = Counter()
+    totals: dict[str, float] = defaultdict(float)
     for part in squared_norms:
-        totals.update(part)
+        for block, squared_norm in part.items():
+            totals[block] += squared_norm
     return {block: math.sqrt(total) for block, total in totals.items()}
 
 
