@@ -43,6 +43,9 @@ class Role(StrEnum):
     INVITEE = "invitee"  # holds a token, and may only join
 
 
+_EXTERNAL_ROLES = frozenset((Role.SITE, Role.INVITEE))
+
+
 @dataclass(frozen=True)
 class Peer:
     """The identity in a caller's certificate."""
@@ -60,7 +63,7 @@ class Peer:
     @property
     def is_external(self) -> bool:
         """Whether a hospital holds this identity, which makes it subject to limits."""
-        return self.role in (Role.SITE, Role.INVITEE)
+        return self.role in _EXTERNAL_ROLES
 
 
 class ReplacedKeyError(RequestError):
@@ -73,6 +76,13 @@ class Address(Record):
     node: NodeName
     host: str
     port: Annotated[int, Field(ge=1, le=65535)]
+
+    # A transfer compares and hashes addresses for each chunk, and pydantic's methods are slow.
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Address) and vars(self) == vars(other)
+
+    def __hash__(self) -> int:
+        return hash((self.node, self.host, self.port))
 
     def __str__(self) -> str:
         return f"{self.node} ({self.host}:{self.port})"

@@ -26,9 +26,10 @@ def add_chunk_route(router: Router, read_chunks: ReadChunks) -> None:
             for start in range(0, len(request.digests), DIGESTS_PER_STEP):
                 digests = request.digests[start : start + DIGESTS_PER_STEP]
                 missing_count = len(digests)
-                async for frame in read_chunks(peer, request.replace(digests=digests)):
+                part = request if digests == request.digests else request.replace(digests=digests)
+                async for frame in read_chunks(peer, part):
                     missing_count -= 1
-                    yield Frame(start + frame.index, frame.payload)
+                    yield Frame(start + frame.index, frame.payload) if start else frame
                 if missing_count:
                     router.charge_units(peer, WASTED_REQUEST_UNITS)
                     return

@@ -78,13 +78,17 @@ class ChunkCache:
         return payloads
 
     async def stream_frames(self, digests: Sequence[Digest]) -> AsyncIterator[Frame]:
-        for start in range(0, len(digests), CHUNKS_PER_STREAM_READ):
-            group = digests[start : start + CHUNKS_PER_STREAM_READ]
-            # A reader asks every replica itself for a whole chunk that is omitted here.
-            payloads = await self.load_chunks(group, use_majority=True)
-            for position, digest in enumerate(group, start):
-                if digest in payloads:
-                    yield Frame(position, payloads[digest])
+        loaded: dict[Digest, memoryview] = {}
+        loaded_end = 0  # `loaded` has what exists of the missing chunks before this index
+        for index, digest in enumerate(digests):
+            if (payload := self._get_payload(digest)) is None:
+                if index >= loaded_end:
+                    loaded_end = index + CHUNKS_PER_STREAM_READ
+                    # A reader asks every replica itself for a whole chunk that is omitted here.
+                    loaded = await self.load_chunks(digests[index:loaded_end], use_majority=True)
+                payload = loaded.get(digest)
+            if payload is not None:
+                yield Frame(index, payload)
 
     def _get_payload(self, digest: Digest) -> memoryview | None:
         payload = self._pinned.get(digest)

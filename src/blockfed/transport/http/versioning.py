@@ -25,6 +25,7 @@ MAX_LOGGED_CALLERS = 10_000
 logger = logging.getLogger(__name__)
 
 
+@functools.lru_cache(maxsize=16)
 def parse_version(text: str) -> tuple[str, int]:
     """Return the release and the protocol version. Further parameters are ignored."""
     if not text:
