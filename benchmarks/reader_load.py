@@ -36,8 +36,8 @@ from blockfed.protocol.rpc import Address, Empty
 from blockfed.testing import LocalCluster
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
 from blockfed.transport.tls import Credentials
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 TIMEOUT_SECONDS = 300
 RETRY_SECONDS = 0.05

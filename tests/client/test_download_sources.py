@@ -15,7 +15,7 @@ from blockfed.protocol.rpc import Address, FrameHeader
 from blockfed.protocol.sites import Routing, VersionOffer
 from blockfed.simulation.sinks import DigestSink
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 WORKER, REPLICA = (Address(node=name, host=name, port=1) for name in "ab")
 PAYLOAD = memoryview(bytes(16))

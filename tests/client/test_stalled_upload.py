@@ -19,7 +19,7 @@ from blockfed.protocol.sites import (
 from blockfed.security.grants import sign_grant
 from blockfed.site.submission.upload import UpdateSender
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 SILENT, REPLACEMENT, REPLICA = (Address(node=name, host=name, port=1) for name in "abc")
 

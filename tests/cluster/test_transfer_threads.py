@@ -14,7 +14,7 @@ from blockfed.client.fetch import VersionFetcher
 from blockfed.client.version_cache import VersionCache
 from blockfed.protocol.errors import ErrorCode, RequestTimeoutError
 from blockfed.site import client as client_module
-from blockfed.transport.links import transfers
+from blockfed.transport import transfers
 from tests.cluster.federation import TIMEOUT, add_noise, assert_is_mean
 
 

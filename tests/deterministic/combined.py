@@ -23,7 +23,7 @@ from blockfed.server.worker import shard
 from blockfed.site.updates.precision import PrecisionSelector
 from blockfed.testing.history import events
 from blockfed.transport.leader import LeaderClient
-from blockfed.transport.links.work_queue import WorkStealer
+from blockfed.transport.work_queue import WorkStealer
 from tests.deterministic import faults, schedule
 from tests.deterministic.config import draw_config
 

@@ -12,7 +12,7 @@ from tests.deterministic import workload
 from tests.deterministic.store import BATCH_STEP, STATE_STEP, SimulatedStore
 from tests.deterministic.test_regressions import connect_operator, delay_next_request, run_scenario
 
-MAX_DELAY_SECONDS = {"worker": 5, "leader": 5, "follower": 5}
+MAX_DELAY_SECONDS = {"worker": 5, "leader": 5, "follower": 5, "leader+worker": 7}
 FAULT_SECONDS = 30
 STEPS = (
     sites.STAGE_CHUNKS.path,

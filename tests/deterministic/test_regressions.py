@@ -20,7 +20,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.workers.admission import find_expired_uploads
 from blockfed.transport.leader import RELAY_SECONDS, LeaderClient
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
 

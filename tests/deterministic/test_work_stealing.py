@@ -10,7 +10,7 @@ from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
 from blockfed.protocol.workers import FOLD
 from blockfed.server.coordinator.rules import uploads
 from blockfed.server.worker.shard import Shard
-from blockfed.transport.links import work_queue
+from blockfed.transport import work_queue
 from tests.deterministic import config
 from tests.deterministic import schedule as schedule_module
 from tests.deterministic.test_operator_commands import run_until_checked

@@ -11,7 +11,7 @@ from blockfed.protocol.sites import GET_VERSION, VersionRequest
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.chunk_files import corrupt_chunk, list_intact_digests
 from blockfed.testing.faults.experiment import wait_until
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 from tests.faults.harness import start_scenario
 
 

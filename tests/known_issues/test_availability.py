@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from blockfed.server.metadata.startup import StartupAction, StartupView, choose_startup_action
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS, choose_stream_count
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS, choose_stream_count
 from tests.coordinator.test_suspension import create_pool, report_from_two_sites
 from tests.metadata.test_startup import USED
 from tests.transport.test_silent_machine import download_chunks

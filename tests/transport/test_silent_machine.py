@@ -9,7 +9,7 @@ from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestTimeoutError
 from blockfed.protocol.rpc import Address
 from blockfed.transport.download import ChunkDownloader
-from blockfed.transport.links.transfers import MAX_PARALLEL_STREAMS, TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, TRANSFER_TIMEOUT_SECONDS
 from tests.virtual_time import run_in_virtual_time
 
 PROCESS_COUNT = 64

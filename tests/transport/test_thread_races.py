@@ -10,8 +10,7 @@ import pytest
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address
-from blockfed.transport import tls
-from blockfed.transport.links import transfers
+from blockfed.transport import tls, transfers
 from blockfed.transport.links.connection_limit import ConnectionLimiter, Priority
 from blockfed.transport.threaded import ThreadedNetwork
 from tests.transport.harness import SITE, issue_credentials

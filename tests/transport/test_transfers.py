@@ -9,7 +9,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutErro
 from blockfed.protocol.rpc import Address
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.links import stream_count
-from blockfed.transport.links.transfers import run_transfers
+from blockfed.transport.transfers import run_transfers
 from tests.transport.harness import SITE, Relay, issue_credentials, send_request, start_pair
 from tests.virtual_time import run_in_virtual_time
 

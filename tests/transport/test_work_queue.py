@@ -6,7 +6,7 @@ import pytest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Routing
-from blockfed.transport.links.transfers import run_transfers
+from blockfed.transport.transfers import run_transfers
 from tests.virtual_time import run_in_virtual_time
 
 

@@ -1,6 +1,5 @@
 """Fetches whole versions, in increasing order, into any kind of storage."""
 
-import asyncio
 import contextlib
 import functools
 import logging
@@ -24,12 +23,12 @@ from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOf
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, RELEASE
 from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.links.transfers import (
+from blockfed.transport.threaded import wait_for_abandoned_transfers
+from blockfed.transport.transfers import (
     STALL_CHECK_SECONDS,
     TRANSFER_TIMEOUT_SECONDS,
     choose_stream_count,
 )
-from blockfed.transport.threaded import wait_for_abandoned_transfers
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5
@@ -220,9 +219,9 @@ class VersionFetcher:
         """Ask the leader while no chunk arrives, and raise once a worker has left `routing`."""
         request = VersionRequest(number=version.number, known_digest=version.digest)
         while True:
-            completed_bytes, new_routing = progress.completed_bytes, None
-            await asyncio.sleep(STALL_CHECK_SECONDS * self._leader.load_factor)
-            if routing and progress.completed_bytes == completed_bytes:
+            new_routing = None
+            await progress.wait_for_stall(STALL_CHECK_SECONDS * self._leader.load_factor)
+            if routing:
                 with contextlib.suppress(RequestError):  # the version may no longer be retained
                     new_routing = (await self._leader.call(GET_VERSION, request)).routing
                 if new_routing and not set(routing.addresses).issubset(new_routing.addresses):

@@ -25,7 +25,7 @@ from blockfed.protocol.rpc import Address, Empty, Frame, Network
 from blockfed.storage.checkpoint import Checkpoint
 from blockfed.storage.model_inputs import read_config, read_initial_chunk
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
 

@@ -25,8 +25,8 @@ from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
 from blockfed.storage.records import read_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
 from blockfed.transport.leader import Backoff, LeaderClient
-from blockfed.transport.links.transfers import TRANSFER_TIMEOUT_SECONDS
 from blockfed.transport.outage import OutageLog
+from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
 
 HANDSHAKE_TIMEOUT_SECONDS = 5
 

@@ -16,8 +16,8 @@ from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Network, replace_addresses
 from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest, Routing
-from blockfed.transport.links.transfers import MAX_PARALLEL_STREAMS, run_transfers
-from blockfed.transport.links.work_queue import Batch
+from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
+from blockfed.transport.work_queue import Batch
 
 StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
 

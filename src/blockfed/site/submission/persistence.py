@@ -24,7 +24,7 @@ from blockfed.site.submission.outbox import OutboxEntry
 from blockfed.site.submission.upload import group_by_owner, list_unreachable_workers
 from blockfed.transport.connections.stream import ConnectionLostError
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
-from blockfed.transport.links.transfers import run_transfers
+from blockfed.transport.transfers import run_transfers
 
 OUTAGE_TIMEOUT_SECONDS = 30.0
 FIRST_CONTACT_TIMEOUT_SECONDS = 5  # for an update that the cluster has not accepted in this process

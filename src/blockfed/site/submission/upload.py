@@ -30,7 +30,7 @@ from blockfed.protocol.sites import (
     UploadPlan,
 )
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
-from blockfed.transport.links.transfers import (
+from blockfed.transport.transfers import (
     STALL_CHECK_SECONDS,
     TRANSFER_TIMEOUT_SECONDS,
     run_transfers,

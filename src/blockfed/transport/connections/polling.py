@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 from selectors import EVENT_READ, EVENT_WRITE, DefaultSelector
 
-from blockfed.transport.http.scheduling import TURNS_PER_ITERATION
+from blockfed.transport.connections.scheduling import TURNS_PER_ITERATION
 
 _BOTH_EVENTS = EVENT_READ | EVENT_WRITE
 

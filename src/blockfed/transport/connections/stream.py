@@ -19,19 +19,19 @@ from blockfed.protocol.rpc import Peer
 from blockfed.transport.connections.coalescing import ReadCoalescer
 from blockfed.transport.connections.cpu_budget import CpuBudget
 from blockfed.transport.connections.polling import Attempt, SocketWaiter
+from blockfed.transport.connections.scheduling import (
+    HANDSHAKE_QUEUE,
+    PRIORITY_HANDSHAKE_QUEUE,
+    STARTED_HANDSHAKE_QUEUE,
+    TRANSFER_QUEUE,
+    FifoScheduler,
+)
 from blockfed.transport.connections.session import (
     IO_BYTES,
     PRIORITY_PROTOCOL,
     RECORD_BYTES,
     TlsError,
     TlsSession,
-)
-from blockfed.transport.http.scheduling import (
-    HANDSHAKE_QUEUE,
-    PRIORITY_HANDSHAKE_QUEUE,
-    STARTED_HANDSHAKE_QUEUE,
-    TRANSFER_QUEUE,
-    FifoScheduler,
 )
 from blockfed.transport.sockets import (
     TcpStatistics,

@@ -10,11 +10,11 @@ from typing import Any
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import REPLY_UNIT_BYTES, WASTED_REQUEST_UNITS
 from blockfed.protocol.rpc import Call, Download, Frame, Peer, Role, Router, Upload
+from blockfed.transport.connections.scheduling import CALL_QUEUE
 from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.http import framing
 from blockfed.transport.http.body import BodyReader, BodyWriter
 from blockfed.transport.http.heads import read_head
-from blockfed.transport.http.scheduling import CALL_QUEUE
 from blockfed.transport.http.upload_progress import ProgressReporter
 from blockfed.transport.http.versioning import VERSION_HEADER, check_caller_version
 from blockfed.transport.links.tail_probing import restart_probing_on_drain

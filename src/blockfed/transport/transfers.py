@@ -13,14 +13,14 @@ from blockfed.protocol.limits import MAX_PARALLEL_READS
 from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.links.stream_count import MAX_STREAM_COUNT, StreamCountController
-from blockfed.transport.links.work_queue import (
+from blockfed.transport.threaded import run_transfer
+from blockfed.transport.work_queue import (
     Batch,
     Item,
     ListAlternates,
     WorkerQueue,
     WorkStealer,
 )
-from blockfed.transport.threaded import run_transfer
 
 TRANSFER_TIMEOUT_SECONDS = 10  # without progress
 STALL_CHECK_SECONDS = 2  # likewise, until a site asks the leader for the current routing
