@@ -20,6 +20,7 @@ def count_modalities(sites):
         ("tuvara-day", 400, 441),
         ("tuvara-dense", 400, 960),
         ("single-block", 32, 8),
+        ("foundation", 100, 105),
     ],
 )
 def test_builtin_workload_has_its_documented_size(name, expected_site_count, expected_gigabytes):

@@ -8,6 +8,7 @@ import os
 import shutil
 from collections.abc import Iterable, Sequence
 from pathlib import Path
+from weakref import WeakKeyDictionary
 
 from blockfed.client.fetch import ChunkSink, Profile, VersionFetcher
 from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
@@ -19,6 +20,7 @@ from blockfed.storage.files import TEMPORARY_SUFFIX, WRITE_BYTES
 from blockfed.transport.leader import LeaderClient
 
 SPARE_REVISION_COUNT = 1  # a slow site may still be rebuilding the previous revision
+MARKER_SUFFIX = ".held"
 MIN_MAPPED_BYTES = 256 << 10
 MAX_CACHED_BASE_COUNT = 2048  # each mapping holds a descriptor
 
@@ -30,6 +32,8 @@ class StepBases(ChunkSink):
         self._directory = directory
         self._layout = layout
         self._newest_number = -1
+        self._base_numbers = WeakKeyDictionary[ChunkSink, int]()
+        self._marker_path: Path | None = None  # tells the other processes the lowest of those
         # The paths that are known to exist since the newest version, and some of their contents.
         self._existing_paths: set[str] = set()
         self._contents: dict[str, memoryview] = {}
@@ -84,8 +88,19 @@ class StepBases(ChunkSink):
     def get_path(self, chunk: Chunk, manifest: Manifest, digest: Digest) -> str:
         return f"{self._directory}/{chunk.block}.{manifest.blocks[chunk.block].revision}/{digest}"
 
+    def hold_version(self, sink: ChunkSink, number: int) -> None:
+        """Keep version `number` for `sink`, in place of its previous one."""
+        self._base_numbers[sink] = number
+        lowest_number = min(self._base_numbers.values())
+        path = self._directory / f"{lowest_number}-{os.getpid()}-{id(self)}{MARKER_SUFFIX}"
+        if self._marker_path is None:
+            path.touch()
+        elif path != self._marker_path:
+            self._marker_path.rename(path)
+        self._marker_path = path
+
     def remove_old_revisions(self, manifest: Manifest) -> None:
-        """Delete, in the background, the revisions that precede every chain of `manifest`."""
+        """Delete, in the background, the revisions that no site holds or no step starts from."""
         if manifest.number > self._newest_number:
             self._newest_number = manifest.number
             self._existing_paths.clear()
@@ -93,10 +108,12 @@ class StepBases(ChunkSink):
             asyncio.get_running_loop().run_in_executor(None, self._remove_directories, manifest)
 
     def _remove_directories(self, manifest: Manifest) -> None:
+        paths = self._directory.glob(f"*{MARKER_SUFFIX}")
+        lag = manifest.number - min((int(p.name.partition("-")[0]) for p in paths), default=0)
         for name, entry in manifest.blocks.items():
             step_count = max([1, *(len(stored.steps) for stored in entry.chunks)])
-            oldest_revision = entry.revision - step_count - SPARE_REVISION_COUNT
-            for revision in range(oldest_revision - MAX_STEPS_PER_CHUNK, oldest_revision):
+            oldest_revision = entry.revision - min(lag, step_count + SPARE_REVISION_COUNT)
+            for revision in range(entry.revision - 2 * MAX_STEPS_PER_CHUNK, oldest_revision):
                 shutil.rmtree(self._directory / f"{name}.{revision}", ignore_errors=True)
 
     def _get_offered_path(self, chunk: Chunk) -> str:
@@ -124,10 +141,15 @@ class DigestSink(ChunkSink):
             if bases
         }
         self._offered: dict[int, StoredChunk] = {}
+        self._manifest = manifest
+        if bases:
+            bases.hold_version(self, manifest.number)
 
     async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]
     ) -> Iterable[Chunk]:
+        if self._bases and manifest.number > self._manifest.number:
+            self._bases.hold_version(self, self._manifest.number)
         self._manifest = manifest
         self._offered = manifest.index_chunks(self._layout, {chunk.block for chunk in chunks})
         if self._bases:
