@@ -5,7 +5,7 @@ import functools
 import logging
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NoReturn, Protocol
 
 from blockfed.client.leases import VersionLease
@@ -18,6 +18,7 @@ from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import Schema
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
+from blockfed.protocol.manifest_delta import apply_manifest_delta
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, RELEASE
@@ -92,6 +93,7 @@ class ChunkSink(BaseReader, Protocol):
 class _Offer:
     version: VersionId
     manifest: Manifest
+    manifest_json: str
     routing: Routing | None
 
 
@@ -140,6 +142,7 @@ class VersionFetcher:
         self.upload_encodings = profile.upload_encodings  # as of the highest offered version
         self.frozen_blocks = profile.frozen_blocks  # likewise
         self._highest_offered_number = 0
+        self._highest_offer: _Offer | None = None
         self.last_error: RequestError | None = None
         self._leader = leader
         self._profile = profile
@@ -244,6 +247,7 @@ class VersionFetcher:
     async def _request_version(
         self, number: int | None, after: int | None, previous: _Offer | None
     ) -> _Offer:
+        previous = previous or self._highest_offer
         request = VersionRequest(
             number=number,
             after=after,
@@ -259,15 +263,22 @@ class VersionFetcher:
             raise
         self.modalities, self.feature_level = reply.modalities, reply.feature_level
         if previous and reply.digest == previous.version.digest:
-            version, manifest = previous.version, previous.manifest
+            offer = replace(previous, routing=reply.routing)
         else:
-            version, manifest = _parse_manifest(reply.manifest_json or "")
+            content = reply.manifest_json or ""
+            if previous and reply.manifest_delta:
+                content = apply_manifest_delta(reply.manifest_delta, previous.manifest_json)
+            offer = _Offer(*_parse_manifest(content), content, reply.routing)
+        version, manifest = offer.version, offer.manifest
+        if reply.manifest_delta and version.digest != reply.digest:
+            detail = f"the manifest_delta of version {version.number} does not match its digest"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
         # Not `self.highest_seen`, which a concurrent fetch may have raised since the request.
         self._check_history(version, manifest, request.highest_seen)
         if version.number >= self._highest_offered_number:  # concurrent replies may be reordered
-            self._highest_offered_number = version.number
+            self._highest_offered_number, self._highest_offer = version.number, offer
             self.upload_encodings, self.frozen_blocks = reply.upload_encodings, reply.frozen_blocks
-        return _Offer(version, manifest, reply.routing)
+        return offer
 
     async def _poll_version(self, request: VersionRequest) -> VersionOffer:
         leader = self._leader

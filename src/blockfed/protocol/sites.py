@@ -291,6 +291,8 @@ class VersionOffer(RoutingReply):
 
     digest: Digest | None = None  # None: the wait ended without a new version
     manifest_json: str | None = None  # None if `digest` is the request's `known_digest`
+    # From protocol version 4, in place of `manifest_json` if `known_digest` is the parent's.
+    manifest_delta: Annotated[str, OMIT_IF_EMPTY] = ""
     routing: Routing | None = None  # None: no worker is available
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests

@@ -3,6 +3,7 @@
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.manifest_delta import encode_manifest_delta
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.protocol.sites import (
@@ -47,9 +48,21 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
     if record is None:
         return VersionOffer(poll_seconds=poll_seconds)
     modalities = await _get_modalities(context, peer)
+    manifest_json, delta = (
+        None if record.digest == request.known_digest else record.manifest_json,
+        "",
+    )
+    if (
+        peer.protocol_version >= 4
+        and record.digest == state_store.state.latest.digest
+        and record.manifest.parent_digest == request.known_digest
+        and (parent_json := state_store.previous_manifest_json)
+    ):
+        manifest_json, delta = None, encode_manifest_delta(record.manifest_json, parent_json)
     return VersionOffer(
         digest=record.digest,
-        manifest_json=None if record.digest == request.known_digest else record.manifest_json,
+        manifest_json=manifest_json,
+        manifest_delta=delta,
         routing=context.select_read_routing(),
         modalities=modalities,
         poll_seconds=poll_seconds,

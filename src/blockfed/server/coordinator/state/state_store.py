@@ -125,6 +125,7 @@ class StateStore:
         self.lease_timer = LeaseTimer()
         self.state = state
         self.round = open_round
+        self.previous_manifest_json = ""  # of the latest version's parent, after a commit
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
         self.evaluation_history = EvaluationHistory(history, self.registry)
         self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
@@ -374,6 +375,7 @@ class StateStore:
             return False
         self.history.append_record(record)
         self.state = state
+        self.previous_manifest_json = self.round.parent.manifest_json
         self._open_round(record)
         self.actions = list_new_actions(record.ledger, self.actions)
         self.evaluations = record.ledger.evaluations.list_new_reports(self.evaluations)
