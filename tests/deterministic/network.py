@@ -130,9 +130,8 @@ class _FrameReader:
     async def read_payload(self):
         return self._frame.payload
 
-    async def read_payload_into(self, buffer):
-        buffer[:] = self._frame.payload
-        return compute_chunk_checksum(self._frame.index, buffer)
+    async def read_checked_payload(self, spare_bytes):
+        return self._frame.payload, compute_chunk_checksum(self._frame.index, self._frame.payload)
 
 
 class _Connection:

@@ -58,19 +58,17 @@ def test_frames_survive_an_upload_and_a_download(tmp_path):
     assert all(np.frombuffer(view, np.uint8).ctypes.data % 16 == 0 for view in stored_payloads[2:])
 
 
-def test_payload_is_read_into_a_buffer_of_its_size(tmp_path):
+def test_payload_is_read_with_its_checksum(tmp_path):
     async def run():
         async with (
             start_pair(tmp_path, download=lambda *_: generate_frames(PAYLOADS)) as pair,
             pair.network.download(pair.address, DOWNLOAD, Text(), 10) as reader,
         ):
             for index, payload in enumerate(PAYLOADS):
-                buffer = memoryview(bytearray((await reader.read_header()).size + 1))
-                with pytest.raises(ValueError, match="the unread payload has"):
-                    await reader.read_payload_into(buffer)
-                checksum = await reader.read_payload_into(buffer[1:])
+                await reader.read_header()
+                content, checksum = await reader.read_checked_payload(1 << 20)
                 assert checksum == compute_chunk_checksum(index, payload)
-                assert bytes(buffer[1:]) == payload
+                assert bytes(content) == payload
 
     asyncio.run(run())
 

@@ -30,7 +30,9 @@ def stage_chunk(blocks, index, memory_bytes):
         SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration)
     )
     handlers, error_code = UploadHandlers(layout, state, staging), None
-    frames = SimpleNamespace(read_payload_into=lambda _: asyncio.sleep(0, 0))
+    frames = SimpleNamespace(
+        read_checked_payload=lambda _: asyncio.sleep(0, (memoryview(bytes(size)), 0))
+    )
     header = FrameHeader(layout.blocks["trunk"].chunks[0].index + index, size, None)
     try:
         asyncio.run(handlers.stage_chunk(upload, header, frames))
@@ -77,14 +79,14 @@ def test_partly_received_chunk_is_progress(received_bytes, failure, failure_coun
     frames = mock.Mock(transferred_bytes=0, read_header=read_header)
 
     async def receive_part():
-        frames.read_payload_into = mock.AsyncMock(
-            return_value=0,
+        frames.read_checked_payload = mock.AsyncMock(
+            return_value=(memoryview(bytes(chunk.size)), 0),
             side_effect=RequestError(failure, "") if failure is ErrorCode.UNREACHABLE else None,
         )
         for _ in range(failure_count):
             with pytest.raises(RequestError, match=failure):
                 await handlers.stage_chunks(None, grant, frames)
-        frames.read_payload_into = lambda _: asyncio.Event().wait()
+        frames.read_checked_payload = lambda _: asyncio.Event().wait()
         task = asyncio.create_task(handlers.stage_chunks(None, grant, frames))
         await asyncio.sleep(0)
         frames.transferred_bytes += received_bytes

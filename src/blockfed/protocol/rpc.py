@@ -121,8 +121,8 @@ class FrameReader(Protocol):
     async def read_payload(self) -> memoryview:
         """Return the payload of the last header, in an aligned buffer that the caller owns."""
 
-    async def read_payload_into(self, buffer: memoryview) -> int:
-        """Fill `buffer`, of the last header's size, and return its `compute_chunk_checksum`."""
+    async def read_checked_payload(self, spare_bytes: int) -> tuple[memoryview, int]:
+        """Also return its `compute_chunk_checksum`. Buffer up to `spare_bytes` of later frames."""
 
 
 @dataclass(frozen=True)

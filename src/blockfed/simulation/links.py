@@ -149,7 +149,7 @@ class _PacedReader:
         await self._direction.transmit_bytes(payload.nbytes)
         return payload
 
-    async def read_payload_into(self, buffer: memoryview) -> int:
-        checksum = await self._reader.read_payload_into(buffer)
-        await self._direction.transmit_bytes(len(buffer))
-        return checksum
+    async def read_checked_payload(self, spare_bytes: int) -> tuple[memoryview, int]:
+        payload, checksum = await self._reader.read_checked_payload(spare_bytes)
+        await self._direction.transmit_bytes(payload.nbytes)
+        return payload, checksum

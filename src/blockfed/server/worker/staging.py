@@ -186,6 +186,10 @@ class Staging:
         self._foreign_bytes = 0
         self._speculative_sums = SpeculativeSums()
 
+    @property
+    def free_memory_bytes(self) -> int:
+        return self._memory_budget - (self.memory_bytes - self._foreign_bytes)
+
     def has_foreign_space(self, size: int) -> bool:
         return self._foreign_bytes + size < self._foreign_budget
 
@@ -209,8 +213,7 @@ class Staging:
             return
         encoding, size = payload.encoding, len(payload.content)
         staged = StagedChunk(chunk, encoding, size, payload, checksum, is_foreign)
-        own_bytes = self.memory_bytes - self._foreign_bytes
-        is_spilled = not is_foreign and own_bytes + size > self._memory_budget
+        is_spilled = not is_foreign and size > self.free_memory_bytes
         if is_spilled or is_foreign or not has_fused_norm(encoding):
             staged.measure_squared_norm()  # while the payload is in the CPU's cache
         if chunk.kind is TensorKind.BUFFER and encoding is not Encoding.MASKED:

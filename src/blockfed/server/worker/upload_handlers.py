@@ -9,9 +9,9 @@ from blockfed.protocol.rpc import Empty, FrameHeader, FrameReader, Peer
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
 from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
 from blockfed.server.worker.state import WorkerState
-from blockfed.transport.connections.session import allocate_buffer
 
 MAX_STREAMS_PER_UPLOAD = 8  # each holds one chunk outside the staging budget
+MAX_RUN_BYTES = 8 << 20  # of further chunks, which a stream receives before their validation
 # A partly received chunk is progress, unless its stream trickles or its upload stages nothing.
 MIN_PROGRESS_BYTES = 32 << 10
 MAX_DISCARDED_CHUNKS = 2 * MAX_STREAMS_PER_UPLOAD
@@ -81,8 +81,9 @@ class UploadHandlers:
                 raise RequestError(ErrorCode.STALE_GRANT, detail)
 
         check_ownership()
-        payload = Payload(encoding, chunk.value_count, allocate_buffer(header.size))
-        checksum = await frames.read_payload_into(payload.content)
+        spare_bytes = self._staging.free_memory_bytes // (1 + len(self._partial_chunks))
+        content, checksum = await frames.read_checked_payload(min(spare_bytes, MAX_RUN_BYTES))
+        payload = Payload(encoding, chunk.value_count, content)
         is_new = chunk.index not in upload.chunks
         upload.discarded_chunk_count = MAX_DISCARDED_CHUNKS  # stays so if refused or repeated
         await self._staging.add_chunk(

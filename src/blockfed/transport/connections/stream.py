@@ -105,22 +105,35 @@ class TlsStream:
 
     async def read_into(self, buffer: memoryview) -> None:
         """Fill `buffer`."""
-        if self._count_read():
-            await self._pause_reading()
-        offset = min(len(buffer), len(self._plaintext))
-        buffer[:offset], self._plaintext = self._plaintext[:offset], self._plaintext[offset:]
+        offset = 0
 
         def receive_payload() -> bool:
             nonlocal offset
-            offset += (size := self._receive_into(buffer[offset:]))
-            if not self._session.wait_seconds:  # a blocking read cannot lower the watermark
-                self._coalescer.record_read(size, len(buffer) - offset)
+            offset += self.read_available(buffer[offset:], len(buffer) - offset)
             return offset == len(buffer)
 
-        if offset < len(buffer) and (
-            self._needs_turn(len(buffer) - offset) or not receive_payload()
-        ):
-            await self._repeat_attempt(self._reader, receive_payload, self.timeout)
+        await self.repeat_read(receive_payload, len(buffer))
+
+    async def repeat_read(self, attempt: Attempt, required_size: int) -> None:
+        """Run `attempt`, which needs at least `required_size` bytes, until it returns True."""
+        if self._count_read():
+            await self._pause_reading()
+        if self.needs_turn(required_size) or not attempt():
+            await self._repeat_attempt(self._reader, attempt, self.timeout)
+
+    def read_available(self, buffer: memoryview, required_size: int) -> int:
+        """Read without waiting, and return the size. The caller will wait for `required_size`."""
+        if offset := min(len(buffer), len(self._plaintext)):
+            buffer[:offset], self._plaintext = self._plaintext[:offset], self._plaintext[offset:]
+        if offset >= required_size:
+            return offset
+        size = self._receive_into(buffer[offset:])
+        if not self._session.wait_seconds:  # a blocking read cannot lower the watermark
+            self._coalescer.record_read(size, required_size - offset - size)
+        return offset + size
+
+    def unread_bytes(self, content: bytes) -> None:
+        self._plaintext = content + self._plaintext
 
     def take_buffered_bytes(self, size: int) -> bytes:
         """Return the next `size` bytes, or none if the caller must await `read_into` for them."""
@@ -180,7 +193,7 @@ class TlsStream:
             return not view and not self._session.unsent_ciphertext
 
         try:
-            if self._needs_turn(len(view)) or not send_payload():
+            if self.needs_turn(len(view)) or not send_payload():
                 await self._repeat_attempt(self._writer, send_payload, self.timeout)
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None
@@ -259,7 +272,7 @@ class TlsStream:
         if self.cpu_budget:
             self.cpu_budget.credit_bytes(size)
 
-    def _needs_turn(self, payload_size: int) -> bool:
+    def needs_turn(self, payload_size: int) -> bool:
         return self.is_low_priority and payload_size >= QUEUED_PAYLOAD_BYTES
 
     def _receive_into(self, buffer: memoryview) -> int:

@@ -72,6 +72,12 @@ class BodyReader:
         await self.read_into(buffer := allocate_buffer(size), description)
         return bytes(buffer)
 
+    def claim_chunk_remainder(self, size: int) -> bool:
+        """Return whether `size` bytes end an HTTP chunk. If so, the caller must read them."""
+        if is_remainder := self._is_chunked and size == self._segment_size:
+            self._segment_size = 0
+        return is_remainder
+
     async def _read_chunk_size(self) -> int:
         start, self._line_start = self._line_start, 2
         line = await self.stream.read_until(b"\r\n", "an HTTP chunk size", start // 2)

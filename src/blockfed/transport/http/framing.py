@@ -13,12 +13,16 @@ from blockfed.protocol.errors import ErrorBody, ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame, FrameHeader
 from blockfed.transport.connections.session import allocate_buffer
 from blockfed.transport.http.body import BodyReader, BodyWriter
+from blockfed.transport.http.frame_run import (
+    FRAME_HEADER,
+    FRAME_SIZE_BITS,
+    MIN_PAYLOAD_BYTES,
+    FrameRun,
+)
 
 Message = TypeVar("Message", bound=Record)
 
 MESSAGE_LENGTH = struct.Struct("<I")
-FRAME_HEADER = struct.Struct("<II")
-FRAME_SIZE_BITS = 28  # the rest of the header's second word is the code of the encoding
 ENCODINGS_BY_CODE = {0: None} | {encoding.frame_code: encoding for encoding in Encoding}
 ERROR_FRAME_INDEX = 0xFFFFFFFF  # only in a download; the payload is an ErrorBody
 MAX_ERROR_BYTES = 64 << 10
@@ -97,6 +101,7 @@ class BodyFrameReader:
         self._body = body
         self._is_download = is_download
         self._index = self._unread_payload_size = 0
+        self._run = FrameRun(body.stream)
 
     @property
     def transferred_bytes(self) -> int:
@@ -106,11 +111,15 @@ class BodyFrameReader:
         if self._unread_payload_size:
             await self.read_payload()
         body = self._body
-        if body.stream.is_turn_over:
-            await body.stream.wait_for_turn()
-        if not await body.read_segment_size():
-            return None
-        header = decode_frame_header(await body.read_bytes(FRAME_HEADER.size, "a frame header"))
+        if self._run.frames:
+            content = self._run.frames[0].header
+        else:
+            if body.stream.is_turn_over:
+                await body.stream.wait_for_turn()
+            if not await body.read_segment_size():
+                return None
+            content = await body.read_bytes(FRAME_HEADER.size, "a frame header")
+        header = decode_frame_header(content)
         self._index, self._unread_payload_size, _ = header
         if header.index == ERROR_FRAME_INDEX:
             if not self._is_download:
@@ -122,12 +131,17 @@ class BodyFrameReader:
 
     async def read_payload(self) -> memoryview:
         size, self._unread_payload_size = self._unread_payload_size, 0
+        if self._run.frames:
+            return (await self._run.take_payload())[0]
         await self._body.read_into(buffer := allocate_buffer(size), "a frame payload")
         return buffer
 
-    async def read_payload_into(self, buffer: memoryview) -> int:
-        if len(buffer) != (size := self._unread_payload_size):
-            raise ValueError(f"buffer has {len(buffer)} bytes; the unread payload has {size}")
+    async def read_checked_payload(self, spare_bytes: int) -> tuple[memoryview, int]:
+        size, run = self._unread_payload_size, self._run
+        if not run.frames:
+            if size < MIN_PAYLOAD_BYTES or not self._body.claim_chunk_remainder(size):
+                payload = await self.read_payload()
+                return payload, compute_chunk_checksum(self._index, payload)
+            run.add_frame(self._index, b"", size)
         self._unread_payload_size = 0
-        await self._body.read_into(buffer, "a frame payload")
-        return compute_chunk_checksum(self._index, buffer)
+        return await run.take_payload(spare_bytes)
