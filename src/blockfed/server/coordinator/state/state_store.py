@@ -316,7 +316,9 @@ class StateStore:
         is_level_3 = self.state.feature_level < 4
         if is_level_3 and batch.discards_accumulators and not self.round.is_sealed:
             # Release 0.3.1 reads such a record only after a seal, so end the log as a commit does.
-            state = await self._carry_acceptances(self.state, self.updates.members.values())
+            members = self.updates.members.items()
+            voided = [m for site, m in members if (site, m.update.update_id) not in refusals]
+            state = await self._carry_acceptances(self.state, voided)
             await self._write_records({keys.STATE_KEY: state} | records, [keys.BATCH_PREFIX])
             self.round.append_batch(batch, self.sites)
             self.state, self.round.batch_count = state, 0
@@ -517,7 +519,7 @@ class StateStore:
         )
 
     async def _carry_acceptances(
-        self, state: ClusterState, voided_members: Iterable[Acceptance] | None
+        self, state: ClusterState, voided_members: Collection[Acceptance] | None
     ) -> ClusterState:
         """Give each voided update its own key, before the write of `state` deletes the batches."""
         is_level_3 = state.feature_level < 4  # release 0.3.1 reads one key for each site
@@ -534,7 +536,8 @@ class StateStore:
         self._stored_acceptances = acceptances
         if not is_level_3 or voided_members is None:
             return state
-        return _set_voided_sites(state, {*self.list_voided_sites(), *self.updates.members})
+        sites = {member.update.site for member in voided_members}
+        return _set_voided_sites(state, sites.union(self.list_voided_sites()))
 
     async def _write_values(self, puts: dict[str, bytes], action: Action | None = None) -> None:
         """Store `puts` and log `action`, atomically."""
