@@ -13,7 +13,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol.rpc import Address
-from blockfed.protocol.sites import Declaration
+from blockfed.protocol.sites import Declaration, UpdateState
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.workers import admission
@@ -60,6 +60,7 @@ def run_rounds(rule, gigabytes, round_count, seed=0, stale_fraction=0, unmeasure
     queue, generator = build_admission(gigabytes), random.Random(seed)
     unmeasured_indexes = {s.index for s in SITES if generator.random() < unmeasured_fraction}
     uploads, first_numbers, running, rare_counts, max_wait = {}, {}, [], Counter(), 0
+    removed = []
     for number in range(1, ROUND_COUNT + 1):
         now, deadline = (number - 1) * ROUND_SECONDS, number * ROUND_SECONDS
         for site in SITES if number <= round_count else ():
@@ -71,20 +72,23 @@ def run_rounds(rule, gigabytes, round_count, seed=0, stale_fraction=0, unmeasure
                     example_counts=site.example_counts,
                 )
                 upload = uploads[site.index] = PendingUpload(site.index, declaration, now)
+                upload.state = UpdateState.WAITING
                 upload.declared_staleness = get_cohort(base, number) - base
                 if site.index not in unmeasured_indexes:
                     upload.bytes_per_second = site.update_bytes / site.transfer_seconds
                 first_numbers[site.index] = number
         max_wait = max([max_wait, *(number - first_numbers[index] for index in uploads)])
         while uploads:
-            for upload in queue.select_uploads(list(uploads.values()), now, deadline - now, []):
-                upload.set_grant(True, now, is_resumed=False)
+            changed, removed = [*uploads.values(), *removed], []
+            for upload in queue.select_uploads(changed, now, deadline - now, []):
+                upload.state, upload.granted_at = UpdateState.UPLOADING, now
                 heapq.heappush(
                     running, (now + SITES[upload.site].transfer_seconds + 2, upload.site)
                 )
             if running[0][0] > deadline:
                 break
             now, index = heapq.heappop(running)
+            uploads[index].state, removed = None, [uploads[index]]
             rare_counts[number] += RARE_BLOCK in uploads.pop(index).declaration.example_counts
             last_seconds = now
     return last_seconds, [rare_counts[n] for n in range(1, round_count + 1)], max_wait

@@ -185,6 +185,8 @@ class Router:
 
     def __init__(self, check_peer: Callable[[Peer], None]) -> None:
         self.check_peer = check_peer
+        # While its results are equal, `check_peer` forbids no further peer. None: unknown.
+        self.get_revoked_ids: Callable[[], tuple[str, ...] | None] = lambda: None
         self.record_request: Callable[[Peer], None] = lambda _: None  # of each incoming one
         self.throttle = ReaderThrottle()
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)

@@ -35,14 +35,14 @@ from blockfed.server.coordinator.updates.batch import run_batch
 from blockfed.server.coordinator.updates.compaction import run_compactions
 from blockfed.server.coordinator.updates.prepare import resume_uploads
 from blockfed.server.coordinator.voiding import refuse_revoked_sites
-from blockfed.server.coordinator.workers.admission import find_expired_uploads
+from blockfed.server.coordinator.workers.admission import find_expired_uploads, is_overdue
 from blockfed.server.coordinator.workers.group import Assignment
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
 ADMISSION_INTERVAL_SECONDS = 0.005  # coalesces a burst of declarations
 ADMISSION_SECONDS_PER_UPLOAD = 2e-5
-# Between two checks of all uploads' timeouts: about 50 times what a check costs.
+# Between two checks of all uploads' timeouts, which thus take a constant share of the CPU.
 TIMEOUT_CHECK_SECONDS_PER_UPLOAD = 1e-3
 
 logger = logging.getLogger(__name__)
@@ -339,10 +339,10 @@ class RoundScheduler:
         context, now, state = self._context, get_monotonic_time(), self._context.state_store.state
         queue, uploads = context.uploads, context.uploads.by_site.values()
         interval_seconds = TIMEOUT_CHECK_SECONDS_PER_UPLOAD * len(uploads)
-        is_check_due = (
-            assignment is not self._checked_assignment or now >= self._checked_at + interval_seconds
-        )
-        changed_uploads, queue.changed = [*queue.changed, *(uploads if is_check_due else ())], {}
+        is_new = assignment is not self._checked_assignment
+        if is_check_due := is_new or now >= self._checked_at + interval_seconds:
+            queue.changed |= dict.fromkeys(u for u in uploads if is_new or is_overdue(u, now))
+        changed_uploads, queue.changed = queue.changed, {}
         reports = [member.report for member in context.group.pool.members.values() if member.report]
         use_disks = all(map(context.group.pool.has_usable_disk, assignment.placement.workers))
         for upload in assignment.admission.select_uploads(

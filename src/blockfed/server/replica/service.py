@@ -116,6 +116,7 @@ class Replica:
         )
         witnesses.disk_evidence.get_highest_number = self._get_highest_known_number
         self.router = router = Router(self._check_peer)
+        router.get_revoked_ids = self._get_revoked_ids
         self.coordinator = Coordinator(
             name,
             federation,
@@ -414,12 +415,13 @@ class Replica:
             alerts=tuple(str(alert) for alert in alerts if alert),
         )
 
+    def _get_revoked_ids(self) -> tuple[str, ...] | None:
+        context = self.coordinator.context
+        state = context.state_store.state if context else self.state
+        return state.revoked_credentials if state else None
+
     def _check_peer(self, peer: Peer) -> None:
-        state = (
-            self.coordinator.context.state_store.state if self.coordinator.context else self.state
-        )
-        age_seconds = get_monotonic_time() - self._state_read_at
-        check_revocation(peer, state.revoked_credentials if state else None, age_seconds)
+        check_revocation(peer, self._get_revoked_ids(), get_monotonic_time() - self._state_read_at)
 
     def _raise_alert(self, activity: str, message: str) -> None:
         logger.error("%s", message)

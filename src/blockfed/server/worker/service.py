@@ -78,6 +78,7 @@ class Worker:
         self._changed = Signal()
 
         self.router = router = Router(self._state.check_peer)
+        router.get_revoked_ids = self._state.get_revoked_ids
         router.add_upload(sites.STAGE_CHUNKS, self._uploads.stage_chunks)
         router.add_call(sites.LIST_STAGED_CHUNKS, self._uploads.list_staged_chunks)
         add_chunk_route(router, self._read_chunks)

@@ -47,9 +47,11 @@ class WorkerState:
     def has_leader(self) -> bool:
         return get_monotonic_time() - self._reconciled_at < RECONCILE_TIMEOUT_SECONDS
 
+    def get_revoked_ids(self) -> tuple[str, ...] | None:
+        return self.reconcile.revoked_credentials if self.reconcile else None
+
     def check_peer(self, peer: Peer) -> None:
-        revoked_credentials = self.reconcile.revoked_credentials if self.reconcile else None
-        check_revocation(peer, revoked_credentials, get_monotonic_time() - self._reconciled_at)
+        check_revocation(peer, self.get_revoked_ids(), get_monotonic_time() - self._reconciled_at)
 
     def check_grant(self, peer: Peer, grant: Grant) -> None:
         is_authentic = self.reconcile and is_grant_authentic(grant, self.reconcile.grant_key)

@@ -88,9 +88,12 @@ class SiteConnections:
                 self._streams.pop(peer, None)
 
     async def run(self) -> NoReturn:
+        revoked_ids = None
         while True:
             await asyncio.sleep(SWEEP_INTERVAL_SECONDS)
-            for peer, tasks in self._streams.items():
+            old_ids, revoked_ids = revoked_ids, self._router.get_revoked_ids()
+            has_changed = revoked_ids is None or revoked_ids != old_ids
+            for peer, tasks in self._streams.items() if has_changed else ():
                 for task in tasks if self._find_revocation(peer) else ():
                     task.cancel()
             if time.monotonic() < self._exhausted_until:

@@ -39,6 +39,7 @@ from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_tim
 from blockfed.server.metadata.leadership import LeadershipLostError
 
 MONITOR_INTERVAL_SECONDS = 2
+HINT_SECONDS_PER_SITE = 2e-4  # between two searches for new envelopes
 
 logger = logging.getLogger(__name__)
 
@@ -171,7 +172,7 @@ async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
     """Have `node` add the masks of the probable members before the seal."""
     open_round, sent_digests = context.state_store.round, set[str]()
     while True:
-        await asyncio.sleep(TICK_SECONDS)
+        await asyncio.sleep(max(TICK_SECONDS, HINT_SECONDS_PER_SITE * len(sent_digests)))
         if open_round is not context.state_store.round:
             open_round, sent_digests = context.state_store.round, set()
         uploads = context.uploads.by_upload_id.values()

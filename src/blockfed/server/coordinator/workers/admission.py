@@ -231,9 +231,7 @@ class Admission:
     def _move_overdue_uploads(self, uploads: Iterable[PendingUpload], now: float) -> None:
         for upload in uploads:
             if (
-                upload.state is UpdateState.UPLOADING
-                and not upload.is_slow
-                and now - upload.granted_at > SLOW_UPLOAD_SECONDS
+                is_overdue(upload, now)
                 and (self._get_staged_size(upload) <= self._disk_budget - self._used[DISK]).all()
             ):
                 upload.is_slow = True
@@ -290,6 +288,12 @@ class Admission:
             for chunk in self._layout.blocks[block].trainable_chunks:
                 size[self._owners[chunk.index]] += chunk.get_payload_size(encoding)
         return size
+
+
+def is_overdue(upload: PendingUpload, now: float) -> bool:
+    """Return whether an upload that was expected to be fast is not."""
+    is_fast = upload.state is UpdateState.UPLOADING and not upload.is_slow
+    return is_fast and now - upload.granted_at > SLOW_UPLOAD_SECONDS
 
 
 def find_expired_uploads(
