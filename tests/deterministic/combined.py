@@ -58,6 +58,7 @@ def force_mechanisms(config, has_compaction):
         (history, "RECENT_RECORD_COUNT", 1),
         (history, "MAX_CHAIN_LENGTH", 1),
         (uploads, "MIN_GROUP_SIZE", 2),
+        (uploads, "count_float32_updates", len),
         (WorkStealer, "_is_straggler", lambda _, queue, now: bool(queue.items)),
         (PrecisionSelector, "select_precision", _draw_precision),
         (faults, "ROUND_STEPS", (*faults.ROUND_STEPS, *ADDED_STEPS, *ADDED_STEPS)),

@@ -65,6 +65,7 @@ async def delay_batch_of_group(simulation, monkeypatch):
 
     with monkeypatch.context() as patches:
         patches.setattr(uploads, "MIN_GROUP_SIZE", SITE_COUNT)
+        patches.setattr(uploads, "count_float32_updates", len)
         patches.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
         patches.setattr(uploads.UploadQueue, "is_batch_due", lambda *_: False)
         number = get_context(simulation).state_store.round.number

@@ -61,6 +61,7 @@ def test_schedules_with_compacted_uploads_keep_every_promise(first_seed, monkeyp
 
     monkeypatch.setattr(Shard, "compact_uploads", record_command)
     monkeypatch.setattr(uploads, "MIN_GROUP_SIZE", 2)
+    monkeypatch.setattr(uploads, "count_float32_updates", len)
     monkeypatch.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
     monkeypatch.setattr(uploads.UploadQueue, "is_batch_due", is_batch_due)
 
@@ -79,6 +80,7 @@ def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
         await simulation.wait_until(lambda: len(state_store.round.updates) == 4, "all are accepted")
         with monkeypatch.context() as patches:
             patches.setattr(uploads, "MIN_GROUP_SIZE", 4)
+            patches.setattr(uploads, "count_float32_updates", len)
             patches.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
             patches.setattr(uploads.UploadQueue, "is_batch_due", lambda *_: False)
             await operator.call(CLOSE_ROUND, VersionNumber(number=state_store.round.number))

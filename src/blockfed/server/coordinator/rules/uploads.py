@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from blockfed.model.checksum import add_checksums
+from blockfed.model.codec import Encoding
 from blockfed.model.config import ClusterConfig
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
@@ -175,7 +176,7 @@ class UploadQueue:
             if not (upload.is_claimed or upload.is_slow or upload.group)
             and self._ungroupable_ids.get(upload.site) != upload.declaration.update_id
         ]
-        if len(uploads := limit_batch(uploads)) >= MIN_GROUP_SIZE:
+        if count_float32_updates(uploads := limit_batch(uploads)) >= MIN_GROUP_SIZE:
             return uploads
         groups = (
             upload.group for upload in complete if upload.group and upload.summed_fraction < 1
@@ -199,11 +200,17 @@ class UploadQueue:
                 )
             )
         return (
-            len(complete) >= config.batch_size
+            count_float32_updates(complete) >= config.batch_size
+            or len(complete) >= GROUPED_DELAY_FACTOR * config.batch_size
             or uploading_count == 0
             or (self.has_waiting_uploads and len(complete) >= uploading_count)
             or now - complete[0].completed_at >= config.batch_delay_seconds
         )
+
+
+def count_float32_updates(uploads: Iterable[PendingUpload]) -> float:
+    """Count each upload by its encoding's share of float32, in which sums are kept and copied."""
+    return sum((u.declaration.encoding or Encoding.FLOAT32).value_bits for u in uploads) / 32
 
 
 @contextmanager
