@@ -91,11 +91,25 @@ async def run_transfers(
     probes: dict[asyncio.Task[None], WorkerQueue[Item]] = {}
     errors: dict[Address, RequestError] = {}
     stealer = WorkStealer(queues, list_alternates) if list_alternates else None
+    steal_timer: asyncio.TimerHandle | None = None  # runs while a stream is unused
 
     def steal_items() -> WorkerQueue[Item] | None:
-        queue = stealer.steal_items(get_monotonic_time()) if stealer and not errors else None
-        queues.extend([queue] if queue else [])
+        nonlocal steal_timer
+        if not stealer or errors:
+            return None
+        if queue := stealer.steal_items(get_monotonic_time()):
+            queues.append(queue)
+        elif not steal_timer:
+            steal_timer = asyncio.get_running_loop().call_later(
+                STRAGGLER_CHECK_SECONDS, retry_steal
+            )
         return queue
+
+    def retry_steal() -> None:
+        nonlocal steal_timer
+        steal_timer = None
+        if any(queue.items for queue in queues):  # otherwise only a stream's end can return some
+            changed.set()
 
     def start_streams(finished_queues: list[WorkerQueue[Item]]) -> None:
         limit = network.pool.limiter.get_limit() if isinstance(network, HttpNetwork) else math.inf
@@ -174,8 +188,6 @@ async def run_transfers(
     if controller:
         adaptation = controller.run(path.meter, round_trip_seconds, probe_queue, changed.set)
         tasks.append(asyncio.create_task(adaptation))
-    if stealer:
-        tasks.append(asyncio.create_task(_set_periodically(changed, STRAGGLER_CHECK_SECONDS)))
     try:
         start_streams([])
         while batches or probes:
@@ -189,6 +201,8 @@ async def run_transfers(
                 path.meter.restart_bandwidth_probing()
             start_streams(finished_queues)
     finally:
+        if steal_timer:
+            steal_timer.cancel()
         await _cancel_streams([*batches, *probes, *tasks])
     return errors
 
@@ -205,18 +219,15 @@ async def _cancel_streams(tasks: Sequence[asyncio.Task[None]]) -> None:
         timer.cancel()
 
 
-async def _set_periodically(event: asyncio.Event, interval_seconds: float) -> None:
-    while True:
-        await asyncio.sleep(interval_seconds)
-        event.set()
-
-
 def _select_queue(
     queues: Sequence[WorkerQueue[Item]], finished_queues: list[WorkerQueue[Item]]
 ) -> WorkerQueue[Item] | None:
     """Prefer one of `finished_queues`, whose connection is warm, and then the fewest streams."""
     while finished_queues:
         if (queue := finished_queues.pop()).accepts_stream():
+            return queue
+    for queue in queues:
+        if queue.items and not queue.stream_indexes and queue.accepts_stream():
             return queue
     candidates = filter(WorkerQueue.accepts_stream, queues)
     return min(candidates, key=lambda queue: len(queue.stream_indexes), default=None)

@@ -88,6 +88,7 @@ class WorkStealer(Generic[Item]):
         self._list_alternates = list_alternates
         self._idle_addresses: set[Address] = set()
         self._durations: list[float] = []
+        self._straggler_seconds = math.inf  # the running time above which a queue is a straggler
 
     def record_success(self, queue: WorkerQueue[Item], now: float) -> None:
         """Call this once every item of `queue` is transferred. A failed worker is never idle."""
@@ -95,6 +96,8 @@ class WorkStealer(Generic[Item]):
             del self._unfinished_queues[queue]
             is_straggler = self._is_straggler(queue, now)
             self._durations.append(now - queue.started_at)
+            seconds = STRAGGLER_RATIO * statistics.median(self._durations)
+            self._straggler_seconds = max(seconds, MIN_STRAGGLER_SECONDS)
             if is_straggler:
                 return
         self._idle_addresses.add(queue.address)
@@ -115,5 +118,4 @@ class WorkStealer(Generic[Item]):
         return None
 
     def _is_straggler(self, queue: WorkerQueue[Item], now: float) -> bool:
-        median_seconds = statistics.median(self._durations or [math.inf])
-        return now - queue.started_at > max(STRAGGLER_RATIO * median_seconds, MIN_STRAGGLER_SECONDS)
+        return now - queue.started_at > self._straggler_seconds
