@@ -30,6 +30,9 @@ from blockfed.server.worker.speculation import SpeculativeSums, StagedSum
 from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.disk_monitor import DiskMonitor
 
+MEASUREMENT_TURN_BYTES = 200 << 20  # of float32, or about 20 ms; shorter turns delay the batch
+CHUNK_OVERHEAD_BYTES = 32 << 10  # decoded in the time that the interpreter takes for a chunk
+
 
 def check_encoding(
     chunk: Chunk, declared: Encoding | None, header: FrameHeader, *, is_wide: bool = False
@@ -228,17 +231,22 @@ class Staging:
     async def measure_uploads(self, weight_factors: Mapping[SequenceId, float | None]) -> None:
         """Measure the missing norms, and also sum the uploads that have a weight factor."""
         uploads_by_index: dict[int, list[StagedUpload]] = defaultdict(list)
+        sizes: dict[int, int] = defaultdict(int)
         for upload in filter(None, map(self.uploads.get, weight_factors)):
             for index, staged in upload.chunks.items():
                 if staged.squared_norm is None:
                     uploads_by_index[index].append(upload)
+                    sizes[index] += staged.chunk.size + CHUNK_OVERHEAD_BYTES
         if not uploads_by_index:
             return
         sums = self._speculative_sums.open_speculation(list(weight_factors))
+        turn_bytes = 0
         for index, uploads in uploads_by_index.items():
             if weighted_sum := _measure_chunks(index, uploads, weight_factors):
                 sums[index] = weighted_sum
-            await asyncio.sleep(0)
+            if (turn_bytes := turn_bytes + sizes[index]) >= MEASUREMENT_TURN_BYTES:
+                turn_bytes = 0
+                await asyncio.sleep(0)
 
     async def read_terms(
         self, chunk: Chunk, members: Sequence[FoldMember]
