@@ -118,13 +118,14 @@ INLINE float decode_value(Encoding encoding, Group group, int index) {
             statement;                                                       \
     }
 
-/* An int4 value has 16 possible products or squares, which one AVX-512 lookup selects. These two
- * functions process the complete groups, and return their count of values: 0 without AVX-512. */
+/* An int4 value has 16 possible products or squares, which one vector lookup selects. These two
+ * functions process the complete groups, and return their count of values: 0 on another CPU. */
 #ifdef __x86_64__
 #include <immintrin.h>
 #define AVX512 __attribute__((target("avx512f,avx512bw,avx512dq")))
 #define HAS_AVX512 (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("avx512dq"))
 #define IF_AVX512(call) (HAS_AVX512 ? (call) : 0)
+#define IF_AVX2(call) (__builtin_cpu_supports("avx2") ? (call) : 0)
 
 AVX512 static Py_ssize_t fold_int4_groups(Float32 *output, const Float32 *parent, const Term *terms,
                                           Py_ssize_t term_count, Py_ssize_t value_count) {
@@ -156,27 +157,33 @@ AVX512 static Py_ssize_t fold_int4_groups(Float32 *output, const Float32 *parent
     return group_count * GROUP_SIZE;
 }
 
-AVX512 static Py_ssize_t sum_int4_squares(const char *payload, Py_ssize_t value_count, double *sum) {
-    const __m512i mask = _mm512_set1_epi8(15), squares = _mm512_broadcast_i32x4(
+__attribute__((target("avx2"))) static Py_ssize_t sum_int4_squares(const char *payload,
+                                                                   Py_ssize_t value_count, double *sum) {
+    const __m256i mask = _mm256_set1_epi8(15), squares = _mm256_broadcastsi128_si256(
         _mm_setr_epi8(0, 1, 4, 9, 16, 25, 36, 49, 64, 49, 36, 25, 16, 9, 4, 1));
+    const __m256d offset = _mm256_set1_pd(0x1p52); /* an integer added to its bits is added to its value */
     const Py_ssize_t group_count = value_count / GROUP_SIZE;
     int is_valid = 1;
     for (Py_ssize_t i = 0; i < group_count; i++)
         is_valid &= is_scale_valid(INT4, ((const Float32 *)payload)[i]);
-    __m512d lanes = _mm512_setzero_pd();
+    __m256d lanes = _mm256_setzero_pd();
     for (Py_ssize_t i = 0; i < group_count; i++) {
         Group group = open_group(INT4, payload, value_count, i * GROUP_SIZE);
-        __m512i bytes = _mm512_loadu_si512(group.elements);
-        __m512i pairs = _mm512_add_epi8(_mm512_shuffle_epi8(squares, bytes & mask),
-                                        _mm512_shuffle_epi8(squares, _mm512_srli_epi16(bytes, 4) & mask));
-        __m512d totals = _mm512_cvtepi64_pd(_mm512_sad_epu8(pairs, _mm512_setzero_si512()));
-        lanes += totals * ((double)group.scale * group.scale);
+        __m256i totals = (__m256i)offset;
+        for (int half = 0; half < 2; half++) {
+            __m256i bytes = _mm256_loadu_si256((const void *)(group.elements + 32 * half));
+            __m256i pairs = _mm256_add_epi8(_mm256_shuffle_epi8(squares, bytes & mask),
+                                            _mm256_shuffle_epi8(squares, _mm256_srli_epi16(bytes, 4) & mask));
+            totals += _mm256_sad_epu8(pairs, _mm256_setzero_si256());
+        }
+        lanes += ((__m256d)totals - offset) * ((double)group.scale * group.scale);
     }
-    *sum = is_valid ? _mm512_reduce_add_pd(lanes) : NAN;
+    *sum = is_valid ? lanes[0] + lanes[1] + lanes[2] + lanes[3] : NAN;
     return group_count * GROUP_SIZE;
 }
 #else
 #define IF_AVX512(call) 0
+#define IF_AVX2(call) 0
 #endif
 
 INLINE void fold_group(Encoding encoding, Float32 *output, const Float32 *parent,
@@ -238,7 +245,7 @@ MULTIVERSIONED static double sum_squares(Encoding encoding, const char *payload,
                                          Py_ssize_t value_count) {
     float lanes[GROUP_SIZE] = {0};
     double sum = 0;
-    const Py_ssize_t first = encoding == INT4 ? IF_AVX512(sum_int4_squares(payload, value_count, &sum)) : 0;
+    const Py_ssize_t first = encoding == INT4 ? IF_AVX2(sum_int4_squares(payload, value_count, &sum)) : 0;
 #define SUM(constant_encoding)              \
     FOR_EACH_GROUP_FROM(first, value_count, \
                         add_squares(constant_encoding, lanes, &sum, payload, value_count, start, size))
