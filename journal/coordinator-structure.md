@@ -15,7 +15,7 @@ because each topic has a pure part below the context and a step above it: `state
 |---|---|
 | Layers of packages, with ignored imports | The list of exceptions would be the real structure. |
 | Layers of single modules | No file moves, but the contract cannot be exhaustive, so a new module is unchecked. |
-| **Move the pure modules to `rules/`** | 26 files move. The contract is exhaustive, and has no exception. |
+| **Move the pure modules to `rules/`** | 24 files move. The contract is exhaustive, and has no exception. |
 
 `transport` needed three moves and `site` two.
 
