@@ -55,6 +55,15 @@ In one such round with a small model, OpenSSL took a quarter of the workers' tim
 
 Resumption stays off, because a session would outlive its certificate.
 
+## Other workloads
+
+Upload seconds, and the servers' CPU seconds in the whole round, of 0.3.1 and of ddaafa4 side by side. They include the other changes of this release.
+
+| Workload, in two runs | 0.3.1 | New |
+|---|---|---|
+| 3,000 blocks of 2,000 parameters, 12 sites; round 2 | 14.9 (28), 13.1 (21) | 10.0 (15), 11.5 (16) |
+| `tuvara --scale 0.001 --sites 100`; mean of rounds 2-4 | 1.6 (2.6), 1.4 (2.5) | 1.4 (2.1), 1.2 (1.9) |
+
 ## What limits the phase now
 
 - **Lossless:** the kernel, OpenSSL and their copies are about half of the workers' time, and 60% of the sites'. That part is the wire floor.

@@ -38,6 +38,8 @@ A nibble has 16 possible products and squares, so AVX-512 looks them up. The sum
 |---|---|---|
 | Norm, in the cache | 71, 78 | 11, 14 |
 | Fold of 25 | 91, 94 | 25, 34 |
+| With only AVX2, one series of 30: norm. This kernel replaced the one above. | 78 | 14 |
+| Likewise the fold of 25, by half a group at a time and without a table | 109 | 61 |
 
 A fused int4 kernel could save at most those 11 µs, so there is none.
 

@@ -18,6 +18,20 @@ static float *decode_payload(Encoding encoding, char *payload, Py_ssize_t value_
     return output;
 }
 
+/* Each kernel that this CPU can run must give the bits of the portable loop. */
+static void check_int4_kernels(char *payload, const float *parent, Py_ssize_t value_count) {
+    const Term terms[] = {{.payload.buf = payload, .weight = 0.3f}, {.payload.buf = payload, .weight = 900}};
+    float *expected = malloc(4 * value_count), *sums = malloc(4 * value_count);
+    FOR_EACH_GROUP(value_count, fold_group(INT4, expected, parent, terms, 2, value_count, start, size))
+    for (int is_wide = 0; is_wide < 2; is_wide++) {
+        Py_ssize_t count = is_wide ? IF_AVX512(fold_int4_groups(sums, parent, terms, 2, value_count))
+                                   : IF_AVX2(fold_int4_halves(sums, parent, terms, 2, value_count));
+        for (Py_ssize_t i = 0; i < count; i++)
+            CHECK(!memcmp(sums + i, expected + i, 4) || (isnan(sums[i]) && isnan(expected[i])));
+    }
+    free(sums), free(expected);
+}
+
 /* A finite norm is what admits a payload, so it must imply finite values. */
 static void check_payload(Encoding encoding, const uint8_t *data, Py_ssize_t value_count) {
     char *payload = copy_bytes(data, get_offset(encoding, value_count, value_count));
@@ -25,6 +39,7 @@ static void check_payload(Encoding encoding, const uint8_t *data, Py_ssize_t val
     double squared_norm = sum_squares(encoding, payload, value_count), expected = 0;
     for (Py_ssize_t i = 0; i < value_count; i++) expected += (double)values[i] * values[i];
     CHECK(!isfinite(squared_norm) || fabs(squared_norm - expected) <= 1e-4 * squared_norm + 1e-37);
+    if (encoding == INT4) check_int4_kernels(payload, value_count % 2 ? values : NULL, value_count);
     free(values), free(payload);
 }
 

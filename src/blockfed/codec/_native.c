@@ -118,7 +118,7 @@ INLINE float decode_value(Encoding encoding, Group group, int index) {
             statement;                                                       \
     }
 
-/* An int4 value has 16 possible products or squares, which one vector lookup selects. These two
+/* An int4 value has 16 possible products or squares, which one vector lookup selects. These three
  * functions process the complete groups, and return their count of values: 0 on another CPU. */
 #ifdef __x86_64__
 #include <immintrin.h>
@@ -153,6 +153,37 @@ AVX512 static Py_ssize_t fold_int4_groups(Float32 *output, const Float32 *parent
         }
 #pragma GCC unroll 8
         for (int i = 0; i < 8; i++) _mm512_storeu_ps(output + group * GROUP_SIZE + 16 * i, sums[i]);
+    }
+    return group_count * GROUP_SIZE;
+}
+
+/* Half of a group at a time, whose sums fit in the 16 registers. */
+__attribute__((target("avx2"))) static Py_ssize_t fold_int4_halves(Float32 *output, const Float32 *parent,
+                                                                   const Term *terms, Py_ssize_t term_count,
+                                                                   Py_ssize_t value_count) {
+    const Py_ssize_t group_count = value_count / GROUP_SIZE;
+    Py_ssize_t offset = get_scales_size(INT4, value_count);
+    for (Py_ssize_t half = 0; half < 2 * group_count; half++, offset += GROUP_SIZE / 4) {
+        const Py_ssize_t start = half / 2 * GROUP_SIZE + half % 2 * 32;
+        __m256 sums[8];
+#pragma GCC unroll 8
+        for (int i = 0; i < 8; i++)
+            sums[i] = parent ? _mm256_loadu_ps(parent + start + i / 4 * 64 + i % 4 * 8) : _mm256_setzero_ps();
+        for (const Term *term = terms; term < terms + term_count; term++) {
+            const char *bytes = (const char *)term->payload.buf + offset;
+            const Float32 *scale = (const Float32 *)term->payload.buf + half / 2;
+            __builtin_prefetch((const void *)((uintptr_t)bytes + PREFETCH_BYTES / 4));
+            __builtin_prefetch((const void *)((uintptr_t)scale + 2 * CACHE_LINE_BYTES));
+#pragma GCC unroll 4
+            for (int i = 0; i < 4; i++) {
+                __m256i words = _mm256_cvtepi8_epi32(_mm_loadl_epi64((const void *)(bytes + 8 * i)));
+                __m256i low = _mm256_srai_epi32(_mm256_slli_epi32(words, 28), 28);
+                sums[i] += _mm256_cvtepi32_ps(low) * *scale * term->weight;
+                sums[4 + i] += _mm256_cvtepi32_ps(_mm256_srai_epi32(words, 4)) * *scale * term->weight;
+            }
+        }
+#pragma GCC unroll 8
+        for (int i = 0; i < 8; i++) _mm256_storeu_ps(output + start + i / 4 * 64 + i % 4 * 8, sums[i]);
     }
     return group_count * GROUP_SIZE;
 }
@@ -210,8 +241,9 @@ INLINE void fold_group(Encoding encoding, Float32 *output, const Float32 *parent
 MULTIVERSIONED static void fold_values(Encoding encoding, Float32 *output, const Float32 *parent,
                                        const Term *terms, Py_ssize_t term_count,
                                        Py_ssize_t value_count) {
-    const Py_ssize_t first =
-        encoding == INT4 ? IF_AVX512(fold_int4_groups(output, parent, terms, term_count, value_count)) : 0;
+    Py_ssize_t first = 0;
+    if (encoding == INT4 && !(first = IF_AVX512(fold_int4_groups(output, parent, terms, term_count, value_count))))
+        first = IF_AVX2(fold_int4_halves(output, parent, terms, term_count, value_count));
 #define FOLD(constant_encoding)                                                                  \
     FOR_EACH_GROUP_FROM(first, value_count, fold_group(constant_encoding, output, parent, terms, \
                                                        term_count, value_count, start, size))
