@@ -259,6 +259,12 @@ class Auditor:
                 holders.append(node.name)
         if len(holders) <= len(self._cluster.replicas) // 2:
             self._fail("store", f"P1: version {number} is committed, but only on {holders}")
+        elif lost_numbers := [
+            n
+            for n in self.state.retained_versions
+            if self.versions[n].chunk_digests - contents.keys()
+        ]:
+            self._fail("store", f"P1: no disk has a chunk of the retained versions {lost_numbers}")
         else:
             self._record_content(record.manifest, contents)
 

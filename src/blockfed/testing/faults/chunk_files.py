@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from blockfed.codec.kernels import fold_payloads, view_values
+from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.record import compute_digest
 
@@ -88,7 +89,29 @@ def select_payloads(payloads: Iterable[StoredPayload], digest: str) -> list[Stor
 def corrupt_chunk(data_directory: Path, digest: str, offset: int = 0) -> None:
     """Invert one byte in each of `select_payloads`, so that the disk loses `digest`."""
     for payload in select_payloads(read_payloads(data_directory), digest):
-        path, index = data_directory / "chunks" / payload.file_name, offset % len(payload.content)
-        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
-            file.seek(payload.offset + index)
-            file.write(bytes([payload.content[index] ^ 0xFF]))
+        _invert_byte(
+            data_directory, payload.file_name, payload.offset + offset % len(payload.content)
+        )
+
+
+def corrupt_chains(data_directory: Path, digests: Iterable[str], offset: int) -> None:
+    """Damage in turn the last step, the snapshot or a pack's index of each chunk's chain."""
+    payloads, positions = read_payloads(data_directory), set()
+    sources = {p.result_digest: p for p in payloads} | {p.digest: p for p in payloads}
+    for index, digest in enumerate((d for d in digests if d in sources), offset):
+        payload = sources[digest]
+        for _ in range(MAX_STEPS_PER_CHUNK if index % 3 == 1 else 0):
+            payload = sources.get(payload.base_digest, payload)
+        if payload.encoding and (index % 3 == 2 or not payload.content):
+            positions.add((payload.file_name, HEADER_BYTES))
+        else:
+            positions.add((payload.file_name, payload.offset + offset % len(payload.content)))
+    for position in positions:
+        _invert_byte(data_directory, *position)
+
+
+def _invert_byte(data_directory: Path, file_name: str, offset: int) -> None:
+    path = data_directory / "chunks" / file_name
+    with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
+        (byte,) = os.pread(file.fileno(), 1, offset)
+        os.pwrite(file.fileno(), bytes([byte ^ 0xFF]), offset)

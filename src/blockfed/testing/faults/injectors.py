@@ -13,7 +13,7 @@ import psutil
 
 from blockfed.model.record import compute_digest
 from blockfed.testing.faults import disks
-from blockfed.testing.faults.chunk_files import corrupt_chunk
+from blockfed.testing.faults.chunk_files import corrupt_chains
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.targets import Nodes
 from blockfed.testing.history.events import OPERATOR, Disconnect, Isolation, Rollback
@@ -180,8 +180,7 @@ def corrupt_chunks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     for node in nodes:
         for path in node.data_directory.glob(f"versions/{number:08d}-*"):
             disks.corrupt_file(path, offset)  # only the scrub finds this one
-        for digest in digests:
-            corrupt_chunk(node.data_directory, digest, offset)
+        corrupt_chains(node.data_directory, digests, offset)
     yield
 
     def is_repaired() -> bool:
