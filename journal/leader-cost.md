@@ -1,0 +1,66 @@
+# The leader's cost for each site
+
+## Problem
+
+9,000 sites with a model of 48 kB took 200 s, at 20 ms of leader CPU each. Scans of all uploads and connections were 40-62% of the
+profile. The target is 10,000 sites in 30 s at 2 ms each, within 1.25x of the cost at 1,000.
+
+## Each change by itself
+
+CPU time of the component alone, in three alternating runs on a heavily shared 32-core machine.
+
+| Change | Input | Before, µs per site | After |
+|---|---|---|---|
+| Admission keeps running totals, sorted queues and cached sizes | 10,000 uploads, 100 more in each pass | 236-248 | 36-40 |
+| A request for a confirmation wakes only the renewal, not every waiting request | 300 requests during one write | 119-293 | 44-45 |
+| | 1,000 requests | 845-1,211 | 36-39 |
+| A term signs and verifies each attestation once | 4 requests for each site | 238-313 | 6-13 |
+
+Not timed alone:
+
+- Connections are checked against the revocations only when those change. The sweep was 2.1% of a profile with 2,000 sites.
+- The scheduler reads only the oldest complete uploads, from the state machine's index. Groups have an index too.
+- A compaction starts only if an admission has left an upload waiting. Before, any upload between two passes counted.
+- Above 1,000 uploads, reconciles are spaced by 50 µs for each, because each one lists all of them.
+
+Timeouts are still found by a scan, at an interval of 1 ms for each upload, so its share of the CPU is constant. A heap would need an
+update for each progress report. Waiting slow uploads and persisted updates are also still scanned.
+
+## Whole rounds
+
+`python -m benchmarks.leader_cost --rounds 3`, in ms of leader CPU for each site and round. Every version was verified.
+
+| Code | Sites | Load average | Rounds 1, 2, 3 |
+|---|---|---|---|
+| Before | 1,000 | Not recorded | 10.9, 6.2, 5.1 |
+| Before | 3,000 | About 60 | 13.4, 7.6, 7.5 |
+| Admission | 3,000 | About 150 | 10.4, 6.3, 6.0 |
+| Also confirmations | 3,000 | About 140 | 13.3, 8.8, 6.8 |
+| Also attestations | 3,000 | About 190 | 19.1, 15.3, 17.3 |
+| Before | 1,000 | About 160 | 48.6, 37.6, 25.2 |
+| All, at the same time as the previous row | 1,000 | About 160 | 45.1, 33.7, 16.4 |
+
+**These runs cannot rank the changes:** other load moves the same code by a factor of five. A longer round has more polls and more of
+the leader's fixed cost, and timeouts add handshakes. A run with 9,000 sites was stopped when etcd lost its quorum under that load.
+
+The remaining profile is flat. A site makes about 4.1 requests in a round, and needs 0.13 etcd writes for confirmations.
+Serving connections takes 55%, of which the handlers are 19%; batches and the commit take 8%. A large further gain needs fewer
+requests at the leader, such as followers that answer the polls.
+
+## Manifests
+
+The leader sent each site the whole manifest. A site must rebuild the exact bytes, including fields that it does not know, so the delta
+works on the text: each digest that the parent has becomes an index, and zlib codes the rest. With synthetic manifests in which every chunk changes:
+
+| Chunks, steps for each | JSON | zlib alone, in base64 | Delta | Encoding, once for each version | Decoding |
+|---|---|---|---|---|---|
+| 1,200, 8 | 1.99 MB | 1.15 MB | 0.20 MB | 0.08 s | 0.11 s |
+| 15,242, 1 | 4.33 MB | 2.53 MB | 1.73 MB | 0.27 s | 0.25 s |
+
+The new digests alone are 1.30 MB of the second row. Omitting unchanged blocks would gain nothing in a round that advances all.
+A new process, a site that skipped a version, and a leader before its first commit use the whole manifest.
+
+## Not done
+
+Each site's record already has its own etcd key, but replaced keys and revocations share the `state` value, which limits a federation to
+10,000 sites. Splitting it changes how followers learn of revocations, and backups and restores, and workers would still get the whole list.
