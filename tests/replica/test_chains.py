@@ -93,6 +93,15 @@ def test_vote_writes_the_snapshots_that_are_overdue(tmp_path):
         assert len(find_longest_chain(storage)) <= 4
 
 
+def test_version_that_is_overtaken_before_its_snapshots_still_gets_them(tmp_path):
+    storage = build_storage(tmp_path, model := Model("lossless"), 1)
+
+    storage.store_candidate(model.advance_blocks())
+    storage.commit_version(model.advance_blocks(), recent_count=2)
+
+    assert storage.list_file_sizes().keys() == storage.required_digests
+
+
 def test_archived_version_keeps_no_steps(tmp_path):
     storage = build_storage(tmp_path, model := Model("int4"), 9)
     archived = model.records[-1]

@@ -7,6 +7,7 @@ a recent lossy one is stored, and an exact one is recomputed from the revisions 
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Collection, Container, Iterator, Mapping
 from functools import partial
 
@@ -85,6 +86,7 @@ class VersionStore:
         self._archived_numbers: set[int] = set()  # retained for long, and no longer recent
         self._recent_lossy_steps: set[Digest] = set()  # of the other retained versions
         self._retained_digests: set[Digest] = set()  # those steps, and every retained chunk
+        self._first_number = math.inf  # older versions got their snapshots before this process
         # Each version whose due snapshots are written, and whether it was archived by then.
         self._snapshotted_versions: set[tuple[int, bool]] = set()
         self._compacted_number: int | None = None  # the latest version at the last compaction
@@ -178,10 +180,12 @@ class VersionStore:
         An archived version is stored whole, which takes less space than its chains.
         This must not run at the same time as `synchronize_versions`.
         """
-        versions = {(latest_number, False), *((n, True) for n in self._archived_numbers)}
+        self._first_number = min(self._first_number, latest_number)
+        numbers = self._archived_numbers.union(n for n in self._retained if n >= self._first_number)
+        versions = {(number, number in self._archived_numbers) for number in numbers}
         self._snapshotted_versions &= versions
         for number, is_archived in sorted(versions - self._snapshotted_versions, reverse=True):
-            if number in self._stored_numbers and number in self._retained:
+            if number in self._stored_numbers:
                 if await self._write_snapshots(number, is_archived):
                     await self._collect_garbage(latest_number)
                 self._snapshotted_versions.add((number, is_archived))
