@@ -133,3 +133,23 @@ So the rise from 6.3x to 7.3x comes almost entirely from Flower's slower rounds,
 - Server CPU per GB was assumed to be independent of the sites. It is 0.81 s with simulated sites and
   1.12 s with real ones, for a cause that was not profiled. It also rises to 1.07 s at 16 sites,
   probably because the commit costs the same at any site count.
+
+## The two peers in one run
+
+NVIDIA FLARE was slower than Flower in one run on the same machine type, in which each site's delta was a constant. Each has 3 rounds:
+
+| System | Seconds per round | Server CPU s/GB | Site CPU s/GB | Server peak RSS, GB |
+|---|---|---|---|---|
+| `nvflare` | 51.2 (48.6-52.4) | 6.74 (6.44-6.99) | 3.8 (3.8-3.9) | 14.7 |
+| `flower` | 40.1 (38.1-54.2) | 4.49 (4.32-5.77) | 6.4 (5.5-8.6) | 47.1 |
+
+## A killed peer server
+
+Observed once each with 2 sites: SIGKILL to every server process during round 2, then the same
+command again. Neither peer was given a standby server or a job that loads its own checkpoint.
+
+| System | Result |
+|---|---|
+| Flower, gRPC API | The sites exit with `UNAVAILABLE`. The new server starts at round 1. |
+| Flower, Message API with `--database` | The sites reconnect. The run ends as `finished:failed`. |
+| NVIDIA FLARE | The sites abort the job. No round completed in the next three minutes, and its status stayed `RUNNING`. |
