@@ -15,7 +15,7 @@ from blockfed.torch.optim.steps import (
     observe_steps,
     observer_lock,
 )
-from blockfed.torch.tensors.arrays import compute_checksum
+from blockfed.torch.tensors.arrays import compute_checksum, copy_to_host
 
 
 class GradientLog:
@@ -48,15 +48,17 @@ class GradientLog:
             self._has_seen_capture = True  # its replays will have other gradients
             return
         self.step_count += 1
-        # Reading a flag blocks on its device, so only steps 1, 2, 4, 8 and so on do.
-        is_flag_read = self.step_count.bit_count() == 1
+        flags = {}
         for parameter in list_parameters(optimizer):
             flag = self._flags.get(key := id(parameter), False)
             if flag is not True and key in self._parameters and type(parameter.grad) is Tensor:
-                flag = is_nonzero(parameter.grad) | flag
-                self._flags[key] = flag = bool(flag) if is_flag_read else flag
-                if flag is not True:
-                    self._checksums[key] = compute_checksum(parameter)
+                flags[key] = is_nonzero(parameter.grad) | flag
+        self._flags |= flags
+        # Reading the flags blocks on their device, so only steps 1, 2, 4, 8 and so on do.
+        if self.step_count.bit_count() == 1:
+            self._flags |= zip(flags, map(bool, copy_to_host([*flags.values()])), strict=True)
+        for key in (key for key in flags if self._flags[key] is not True):
+            self._checksums[key] = compute_checksum(self._parameters[key])
 
 
 def is_nonzero(gradient: Tensor) -> Tensor:

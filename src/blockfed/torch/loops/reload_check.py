@@ -10,7 +10,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
-from blockfed.torch.tensors.arrays import get_local_values
+from blockfed.torch.tensors.arrays import copy_to_host, get_local_values
 from blockfed.torch.tensors.naming import is_sharded_tensor
 
 MIN_ELEMENT_COUNT = 16  # training or clipping can return fewer elements to their earlier bits
@@ -54,11 +54,9 @@ class ReloadCheck:
                 self._probes[path] = probe._replace(tensor=tensor)
 
     def list_reloaded_paths(self) -> set[str]:
-        if not (probes := self._probes):
-            return set()
+        probes = self._probes
         elements = [get_local_values(x.tensor)[x.element_index] for x in probes.values()]
-        device = elements[0].device
-        values = torch.stack([element.to(device) for element in elements]).tolist()
+        values = map(float, copy_to_host(elements))
         return {
             path
             for (path, probe), value in zip(probes.items(), values, strict=True)

@@ -6,7 +6,7 @@ import logging
 import math
 import sys
 from collections import ChainMap
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass, field, replace
 from typing import Any, SupportsFloat
 
@@ -41,7 +41,7 @@ from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.parallel.ranks import find_process_group, validate_process_group
 from blockfed.torch.privacy.dp_session import NoisyValueSelector, PrivateSession
 from blockfed.torch.stale_weights.revert_check import RevertCheck
-from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
+from blockfed.torch.tensors.arrays import convert_to_tensor
 from blockfed.torch.tensors.quantized import UnchangedArrays
 
 CHANGED_BUFFER_WARNINGS = {  # by the buffers' kind in the schema
@@ -269,11 +269,10 @@ class SiteSession:
         del version  # the site lost a modality during the fetch
         return client.fetch_version(timeout=timeout)
 
-    def load_version(self, version: Version, progress: Mapping[str, Tensor]) -> None:
+    def load_version(self, version: Version, progress: MutableMapping[str, Tensor]) -> None:
         """Load `version` into the module, except for the tensors that `progress` replaces."""
         with self.revert_check.record_load(self.observed_binding, version):
-            arrays = {name: convert_to_array(value) for name, value in progress.items()}
-            self.binding.load_version(version.tensors | arrays)
+            self.binding.load_version(version.tensors, progress)
 
     def compute_block_counts(self, example_counts: Mapping[str, int]) -> dict[str, int]:
         """Return the example count of each block that may train."""

@@ -13,6 +13,7 @@ from torch import Tensor
 
 from blockfed.model.schema import TensorKind
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
+from blockfed.storage.overlaps import find_overlaps
 from blockfed.torch.loops.outbox_write import EXIT_REPLY_SECONDS, OutboxWrite
 from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks, attach_values, log_drop
 from blockfed.torch.loops.round_state import REFUSAL_REASON, Action, ProgressRecord
@@ -24,7 +25,7 @@ from blockfed.torch.module.binding import TRAINED_KINDS, select_tensors
 from blockfed.torch.stale_weights.revert_check import StaleWeightsError
 from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
 from blockfed.torch.tensors.quantized import UnchangedArrays
-from blockfed.torch.tensors.snapshot import Snapshot, carry_change
+from blockfed.torch.tensors.snapshot import MergedTensors, Snapshot, carry_change
 
 logger = logging.getLogger(__name__)
 
@@ -37,6 +38,7 @@ class SnapshotProgress(SiteProgress):
         super().__init__(session, is_claimed=True)
         self.transfer: BackgroundTransfer | None = None
         self.step_count = 0  # since the last snapshot or merge
+        self._has_merged = False  # until then, the resumed values are not in the snapshot's buffer
         self._example_counts = dict(example_counts)  # as of the last snapshot
         self._snapshot = Snapshot()
         self._snapshot_counts: dict[str, int] = {}  # by block, as of the snapshot
@@ -49,7 +51,7 @@ class SnapshotProgress(SiteProgress):
         counted_blocks = session.compute_block_counts(example_counts)
         self.omitted = self.build_omitted_progress(counted_blocks)
         self.select_blocks(counted_blocks)
-        self._merged_values = self.compute_values(self.record.blocks)  # until they are loaded
+        self._merged = MergedTensors(self.compute_values(self.record.blocks))  # until the load
 
     def limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
         if self.transfer:
@@ -115,7 +117,7 @@ class SnapshotProgress(SiteProgress):
         if self._plan.drop_reason:
             self.log_dropped_steps(self._plan.drop_reason)
         self._merge_into_snapshot()
-        self.saved, self.step_count, self._unsent_record = None, 0, self.record
+        self.saved, self.step_count, self._has_merged = None, 0, True
         return True
 
     def load_base(self, with_progress: bool) -> None:
@@ -123,9 +125,13 @@ class SnapshotProgress(SiteProgress):
         # The site learns of a new modality only with a version, whose merge carries these blocks.
         counts = compute_block_counts(session.binding.schema, example_counts)
         session.expected_blocks = {block for block, count in counts.items() if count}
-        session.load_version(self.base, self._merged_values if with_progress else {})
+        if not with_progress:  # that load overwrites the module's training
+            self._merged.compute_deferred()
+        self._record_merged_values()
+        session.load_version(self.base, self._merged if with_progress else {})
+        self._record_merged_values()
         if with_progress:
-            self._merged_values = {}
+            self._merged = MergedTensors({})
             session.selector.start_round(session.binding)
 
     def log_dropped_steps(self, reason: str) -> None:
@@ -228,13 +234,22 @@ class SnapshotProgress(SiteProgress):
     def _merge_into_snapshot(self) -> None:
         """Overwrite the snapshot, not the module, in which a tied tensor would merge twice."""
         binding, snapshot, plan = self.session.binding, self._snapshot, self._plan
+        tied_names = {name for pair in find_overlaps(binding.shared_tensors) for name in pair}
         for name, live in select_tensors(binding, self.record.blocks, *TRAINED_KINDS).items():
             tensor, target = binding.schema.tensors[name], snapshot.tensors[name]
-            is_frozen = snapshot.is_frozen(name, live)
+            is_frozen, start = snapshot.is_frozen(name, live), self.read_base(name)
             if plan.get_action(tensor.block) is Action.KEEP:
-                self._merged_values[name] = target if is_frozen else target.copy_(live.detach())
-            elif tensor.kind is TensorKind.PARAMETER and not is_frozen:
-                carry_change(self.read_base(name), live, target, plan.carry_factor)
-                self._merged_values[name] = target
-            else:  # for `save_at_exit`
-                snapshot.replace_tensor(name, self.read_base(name))
+                self._merged[name] = target if is_frozen else target.copy_(live.detach())
+            elif is_frozen or tensor.kind is not TensorKind.PARAMETER:
+                snapshot.replace_tensor(name, start)  # for `save_at_exit`
+            else:
+                self._merged[name] = target
+                if live.is_cpu or name in tied_names:
+                    carry_change(start, live, target, plan.carry_factor)
+                else:
+                    self._merged.deferred[name] = start, live, plan.carry_factor
+
+    def _record_merged_values(self) -> None:
+        """A deferred tensor still has its snapshot, whose training may have counted."""
+        if self._has_merged and not self._merged.deferred:
+            self._unsent_record = self.record

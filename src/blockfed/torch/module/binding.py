@@ -1,7 +1,7 @@
 """The correspondence between a module's tensors and a federation's schema."""
 
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections import ChainMap, defaultdict
+from collections.abc import Collection, Iterable, Iterator, Mapping, MutableMapping
 from typing import Any
 
 import torch
@@ -105,9 +105,12 @@ class ModelBinding:
     def has_site_blocks_only(self) -> bool:
         return self.shared_blocks <= self.permitted_blocks
 
-    def load_version(self, arrays: Arrays) -> None:
-        """Copy `arrays` into every shared tensor, or raise before the first copy."""
-        sources = {name: convert_to_tensor(arrays[name]) for name in self.shared_tensors}
+    def load_version(
+        self, arrays: Arrays, replacements: MutableMapping[str, torch.Tensor] | None = None
+    ) -> None:
+        """Copy `arrays` or `replacements` into every shared tensor, or raise before the first."""
+        values = {name: convert_to_tensor(arrays[name]) for name in self.shared_tensors}
+        sources = ChainMap(replacements or {}, values)
         for first_name, *other_names in find_ties(self.shared_tensors):
             for name in other_names:
                 is_same_view = self.tensors[name].stride() == self.tensors[first_name].stride()

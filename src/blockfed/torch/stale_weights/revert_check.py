@@ -38,7 +38,7 @@ from blockfed.torch.stale_weights.load_history import LoadHistory
 from blockfed.torch.stale_weights.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
 from blockfed.torch.stale_weights.tensor_jumps import RunSampler, TensorJumpCheck
 from blockfed.torch.stale_weights.trajectory import Interval, Trajectory
-from blockfed.torch.tensors.arrays import convert_to_tensor, get_local_values
+from blockfed.torch.tensors.arrays import convert_to_tensor, copy_to_host, get_local_values
 
 SAMPLED_TENSOR_COUNT = 8  # of all blocks together, but at least one of each
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
@@ -389,8 +389,9 @@ class _BlockSampler:
 
     def _read_pending_samples(self) -> None:
         with self._lock:
-            for sample, interval, gradient in self._pending:
-                self.trajectory.record_sample(sample.cpu(), interval, gradient)
+            samples = copy_to_host([sample for sample, _, _ in self._pending])
+            for sample, (_, interval, gradient) in zip(samples, self._pending, strict=True):
+                self.trajectory.record_sample(sample, interval, gradient)
             self._pending = []
 
     def _count_writes(self) -> int:

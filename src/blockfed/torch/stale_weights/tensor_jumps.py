@@ -22,7 +22,7 @@ from blockfed.torch.stale_weights.trajectory import (
     MIN_REVERTED_SHARE,
     MIN_SINE_FACTOR,
 )
-from blockfed.torch.tensors.arrays import get_local_values
+from blockfed.torch.tensors.arrays import copy_to_host, get_local_values
 
 RUN_LENGTH = 32  # a smaller tensor could approach an earlier state by chance
 SEGMENT_LENGTH = RUN_LENGTH // 2
@@ -74,19 +74,21 @@ class RunSampler:
 
     def read_values(self, tensors: Mapping[str, Tensor]) -> Tensor:
         """Return the sample of any full tensors, in host memory."""
-        runs = (tensors[name].detach()[indexes] for name, indexes in self._indexes.items())
-        return torch.stack([run.float().cpu() for run in runs])
+        runs = self._select_runs([tensors[name] for name in self.names])
+        return torch.cat(runs).view(-1, RUN_LENGTH).float().cpu()
 
     def read_sample(self) -> Tensor:
         """Return the sample of the training tensors, without synchronizing their device."""
         if (addresses := [tensor.data_ptr() for tensor in self.tensors]) != self._addresses:
-            pairs = zip(self.names, self.tensors, strict=True)
-            runs = [view for name, tensor in pairs for view in self._select_run(name, tensor)]
-            device = runs[0].device
-            self._runs = [run.to(device) for run in runs]
+            self._runs = self._select_runs(self.tensors)
             are_views = all(run._is_view() for run in self._runs)
             self._addresses = addresses if are_views else []
         return torch.cat(self._runs).view(-1, RUN_LENGTH)
+
+    def _select_runs(self, tensors: list[Tensor]) -> list[Tensor]:
+        pairs = zip(self.names, tensors, strict=True)
+        runs = [view for name, tensor in pairs for view in self._select_run(name, tensor)]
+        return [run if run.device == runs[0].device else run.to(runs[0].device) for run in runs]
 
     def _select_run(self, name: str, tensor: Tensor) -> list[Tensor]:
         values, indexes = get_local_values(tensor), self._indexes[name]
@@ -185,8 +187,9 @@ class TensorJumpCheck:
         return names
 
     def _read_pending_samples(self) -> None:
-        for sample, follows_step, is_expected in self._pending:
-            previous, self._current = self._current, sample.float().cpu()
+        samples = copy_to_host([sample for sample, _, _ in self._pending])
+        for sample, (_, follows_step, is_expected) in zip(samples, self._pending, strict=True):
+            previous, self._current = self._current, sample.float()
             if torch.equal(previous, self._current):
                 continue
             if follows_step:

@@ -1,6 +1,6 @@
 """Conversions between PyTorch tensors and NumPy arrays. CPU memory is shared, not copied."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
@@ -29,6 +29,13 @@ def get_local_values(tensor: torch.Tensor) -> torch.Tensor:
     """Return a detached alias of `tensor`, or of this rank's shard if it is a DTensor."""
     values = tensor.detach()
     return values.to_local() if hasattr(values, "to_local") else values
+
+
+def copy_to_host(tensors: Sequence[torch.Tensor]) -> Sequence[torch.Tensor]:
+    """Read tensors of one shape with a single transfer, because each one blocks on the device."""
+    if all(tensor.is_cpu for tensor in tensors):
+        return tensors
+    return torch.stack([tensor.to(tensors[0].device) for tensor in tensors]).cpu().unbind()
 
 
 def synchronize_devices(tensors: Iterable[torch.Tensor]) -> None:

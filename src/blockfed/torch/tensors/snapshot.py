@@ -4,6 +4,7 @@ import logging
 import mmap
 import os
 import weakref
+from collections import UserDict
 from collections.abc import Mapping
 
 import torch
@@ -81,12 +82,40 @@ def add_change(start: Tensor, live: Tensor, reference: Tensor, factor: float) ->
 
 
 @torch.no_grad()
-def carry_change(start: Tensor, live: Tensor, snapshot: Tensor, factor: float) -> None:
-    """Overwrite `snapshot` with the result of `add_change`, in chunks that need little memory."""
+def carry_change(
+    start: Tensor, live: Tensor, snapshot: Tensor, factor: float, *outputs: Tensor
+) -> None:
+    """Overwrite `snapshot` and `outputs` with the result of `add_change`, in small chunks."""
     chunk_count = 1 + live.numel() // CHUNK_ELEMENT_COUNT
-    chunks = (x.chunk(chunk_count) if x.ndim else [x] for x in (start, live, snapshot))
-    for start_chunk, live_chunk, target in zip(*chunks, strict=True):
-        target.copy_(add_change(start_chunk, live_chunk, target, factor))
+    chunks = (x.chunk(chunk_count) if x.ndim else [x] for x in (start, live, snapshot, *outputs))
+    for start_chunk, live_chunk, *targets in zip(*chunks, strict=True):
+        result = add_change(start_chunk, live_chunk, targets[0], factor)
+        for target in targets:
+            target.copy_(result)
+
+
+class MergedTensors(UserDict[str, Tensor]):
+    """Merged values in host memory.
+
+    The first read of a deferred one computes it, and returns a temporary on the module's device. A
+    load that writes each tensor as it reads it therefore needs no further transfer.
+    """
+
+    def __init__(self, tensors: Mapping[str, Tensor]) -> None:
+        super().__init__(tensors)
+        self.deferred: dict[str, tuple[Tensor, Tensor, float]] = {}  # `start`, `live` and `factor`
+
+    def __getitem__(self, name: str) -> Tensor:
+        if name not in self.deferred:
+            return self.data[name]
+        start, live, factor = self.deferred.pop(name)
+        carry_change(start, live, self.data[name], factor, result := torch.empty_like(live))
+        return result
+
+    def compute_deferred(self) -> None:
+        while self.deferred:
+            name, (start, live, factor) = self.deferred.popitem()
+            carry_change(start, live, self.data[name], factor)
 
 
 @torch.inference_mode(False)

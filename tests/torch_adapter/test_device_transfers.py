@@ -1,0 +1,99 @@
+"""The transfers and the results of the accelerator's branches, on a CPU under `trace_device`."""
+
+import contextlib
+
+import pytest
+import torch
+from torch import nn
+
+from blockfed.testing import LocalCluster
+from blockfed.torch import join_continuously, write_initial_model
+from blockfed.torch.tensors import snapshot
+from tests.support import wait_until
+from tests.torch_adapter.device_trace import trace_device
+from tests.torch_adapter.step_model import TIMEOUT
+
+CONFIG = """
+name = "transfers"
+rounds = { duration_seconds = 3600, min_contributors = 1 }
+blocks = [{ name = "all", tensors = ["*"] }]
+"""
+TENSOR_COUNT, ELEMENT_COUNT, STEP_COUNT = 64, 8192, 34
+
+
+def build_model(is_tied=False):
+    parameters = [nn.Parameter(torch.zeros(ELEMENT_COUNT)) for _ in range(TENSOR_COUNT)]
+    return nn.ParameterList([*parameters[:-1], parameters[0 if is_tied else -1]])
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("transfers")
+    paths = [directory / name for name in ("federation.toml", "model.safetensors", "cluster")]
+    paths[0].write_text(CONFIG)
+    write_initial_model(build_model(), paths[1], paths[0])
+    with LocalCluster(*paths, replica_count=1, worker_count=1) as cluster:
+        yield cluster
+
+
+def train_steps(site, model, step_count):
+    """Each step adds 1 to every element."""
+    optimizer = torch.optim.SGD(model.parameters(), lr=1, foreach=True)
+    for parameter in model.parameters():
+        parameter.grad = -torch.ones_like(parameter)
+    for _ in range(step_count):
+        optimizer.step()
+        site.finish_step()
+
+
+def download_next_version(cluster, site):
+    site.wait_for_upload()
+    cluster.close_round(TIMEOUT)
+    wait_until(lambda: site._merger.is_merge_due, TIMEOUT)
+
+
+def list_values(model):
+    return torch.cat(list(model)).detach().unique().tolist()
+
+
+def test_only_whole_copies_take_a_transfer_for_each_tensor(cluster):
+    model, site_directory, counts = build_model(), cluster.enroll_site("counted"), []
+    with (
+        trace_device(model) as trace,
+        join_continuously(model, site_directory, {"all": 1}, steps_per_round=STEP_COUNT) as site,
+    ):
+        for step_count in (1, STEP_COUNT - 2, 1, 1):
+            trace.clear_counters()
+            train_steps(site, model, step_count)
+            counts.append(trace.counts.total())
+        download_next_version(cluster, site)
+        trace.clear_counters()
+        site.finish_step()
+        counts.append(trace.counts.total())
+    cluster.close_round(TIMEOUT)
+
+    copy_counts = [0, 0, 1, 0, 3]  # the first step, later ones, the snapshot, a step, the merge
+    assert [count / TENSOR_COUNT for count in counts] == pytest.approx(copy_counts, abs=0.5)
+
+
+@pytest.mark.parametrize("case", ["plain", "tied", "on_version", "failed_merge"])
+def test_merge_and_its_saved_copy_count_each_step_once(cluster, monkeypatch, case):
+    model, site_directory = build_model(case == "tied"), cluster.enroll_site(case)
+    options = {"on_version": lambda _: None} if case == "on_version" else {}
+    with (
+        contextlib.suppress(ZeroDivisionError),
+        trace_device(model),
+        join_continuously(model, site_directory, {"all": 1}, steps_per_round=2, **options) as site,
+    ):
+        (start,) = list_values(model)
+        train_steps(site, model, 3)
+        download_next_version(cluster, site)
+        if case == "failed_merge":
+            monkeypatch.setattr(snapshot, "add_change", lambda *_: 1 / 0)
+        site.finish_step()
+        assert list_values(model) == [start + 2.5]
+        raise ZeroDivisionError
+
+    with join_continuously(model := build_model(), site_directory, {"all": 1}):
+        assert list_values(model) == [start + (2 if case == "failed_merge" else 2.5)]
+    cluster.close_round(TIMEOUT)
