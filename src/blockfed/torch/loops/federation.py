@@ -120,7 +120,8 @@ def _run_rounds(
             _load_version(runner, training_round.base_version if training_round else None)
             if runner.ranks.run_on_owner(is_budget_spent):  # the merge has left no earlier steps
                 break
-            training_round = TrainingRound(runner)
+            with termination.defer_exit():  # the exit must find the round, to close its observers
+                training_round = TrainingRound(runner)
             blocks = runner.parameter_blocks
             with mask_steps(runner.model, blocks, training_round._get_masked_blocks):
                 yield training_round
@@ -150,7 +151,6 @@ class TrainingRound:
     On several ranks, the arguments of the first one are used.
     """
 
-    @termination.defer_exit()
     def __init__(self, runner: RoundRunner[SiteProgress]) -> None:
         self.base_version: int = runner.base_version
         self.frozen_blocks = runner.frozen_blocks  # `submit` omits them
