@@ -112,3 +112,13 @@ With that checker, runs of 200 s at a1c71bd had no violation: seeds 2 and 5 in 8
 
 A review rejected the checker's exemption for steps after a new modality, because no rule of the contract permits that loss.
 It is removed, so a run that loses such steps fails, as seed 5 did.
+
+## After the round engine
+
+The [rule for a new modality](bug-steps-after-new-modality.md) removes that loss without an exemption. The checker changed in two other places:
+
+- A step joins held progress only if `is_hold_valid` holds at its last sighting.
+- A rollback excuses a step if its version is above the step's base, and it began before the next update. The old rule accepted any rollback that overlapped in time, whatever its version.
+  It also reported a step that a site took on an old base after the command had returned, as a run by another model with seed 9201 showed.
+
+[The runs](round-engine.md#checks) had no violation. The one without a limit was checked before the second change.

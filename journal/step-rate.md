@@ -51,6 +51,22 @@ The gather with the batches, `alternatives/host_reader.patch`, gains 1.1% of the
 a mistake is a segmentation fault, and still misses the target, so it was rejected. Sampling less often would weaken the check for stale weights.
 Not built: one native call for each hook, which would list, sample and hash the tensors.
 
+## A second attempt, and a bound
+
+After the [round engine](round-engine.md), three more runs at load averages above 100 compared two ways to sample without PyTorch's dispatch, in `alternatives/byte_views.patch`,
+with a tree that checks no stale weights at all. The bare step took 54.4, 59.9 and 57.2 ms.
+
+| Tree | `RevertCheck.record_step` | `finish_step` | Share of the bare rate |
+|---|---|---|---|
+| Unchanged | 2.55, 2.70, 3.06 | 2.81, 3.19, 3.51 | 88.9, 92.7, 87.5% |
+| The runs of all tensors joined from cached byte views | 2.39, 2.65, 2.69 | 2.77, 3.17, 3.41 | 89.5, 89.6, 86.2% |
+| Also the blocks' samples through NumPy's `take` | 2.14, 2.46, 2.61 | 2.69, 3.43, 3.45 | 89.1, 88.6, 85.7% |
+| No check for stale weights | 0.02, 0.01, 0.02 | 2.84, 3.98, 3.52 | 91.9, 93.6, 91.0% |
+
+The guess that dispatch dominates the samples was wrong: both changes together save 0.2 to 0.5 ms in their part, and nothing that shows in the whole step. Neither was adopted.
+Even a free check would miss 95% on this machine, so a native sampler alone cannot reach it. The checksum took 1.6 to 2.6 ms of the 2.9 to 3.2 ms that the target allows. It cannot be skipped, because an edit
+through `.data` changes no version counter, and it cannot move to another thread, because the program may edit as soon as `finish_step` returns.
+
 ## The broadcast in `RoundBoundary._exit_if_due`
 
 It runs once in each step, and only on several ranks: in `finish_step`, or under FSDP2 after the optimizer step of a program without that call.

@@ -181,8 +181,8 @@ class BlockHistory:
                 break
             if other["type"] == "exception" and other["base"] == event["base"]:
                 return "an exception before the next snapshot or merge"
-        is_rolled_back = self.run.has_fault("rollback", self.site, last["time"], following["time"])
-        if is_rolled_back or self.run.has_rollback(last["base"], following["base"]):
+        rollbacks = (x for x in self.run.faults if x["kind"] == "rollback")
+        if any(x["number"] > last["base"] and x["time"] <= following["time"] for x in rollbacks):
             return "a rollback"
         if self.run.count_rounds(last["base"], following["base"]) > MAX_STALENESS + 1:
             return "too many versions behind"
