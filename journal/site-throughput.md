@@ -313,3 +313,14 @@ Models of tiny tensors, for which no peak exceeds 205 MiB:
 | `blockfed version export` | 1.12 (1.03-1.32) | 1.17 (1.15-1.23) | 1.53 (1.52-1.61) | 1.13 (1.04-1.16) | 1.73 (1.58-1.79) |
 | `blockfed init` | 1.17 (1.02-1.25) | 1.41 (1.37-1.62) | 4.95 (4.61-5.47) | 1.25 (1.22-1.26) | 2.24 (2.01-2.29) |
 | `init` and cluster start | 2.69 (1.98-2.82) | 3.67 (2.96-3.96) | 13.30 (12.42-13.39) | 2.61 (2.23-3.32) | 3.44 (3.19-3.89) |
+
+## A hospital's installation
+
+| Without PyTorch | Release 0.2.0 | 0.3.0 |
+|---|---|---|
+| Virtual environment, with pip | 209 MB, 39 packages | 150 MB, 26 packages |
+| `import blockfed` | 0.83-0.94 s, 8,200 lines | 0.54-0.85 s, 13,300 lines |
+| Starting `blockfed fetch` | 1.00-1.50 s, 23,500 lines | 0.77-1.06 s, 14,100 lines |
+
+`benchmarks/site_footprint.py` counts the nonblank lines of the blockfed modules that are loaded, and the CPU time of
+five alternating runs, here on an overloaded AMD EPYC machine.
