@@ -13,7 +13,7 @@ from collections import defaultdict
 import numpy as np
 
 from blockfed.aggregation.optimizers import advance_chunk
-from blockfed.codec import _native, kernels, numpy_kernels
+from blockfed.codec import _native, _ternary, kernels, numpy_kernels, numpy_ternary
 from blockfed.model.codec import PLAINTEXT_ENCODINGS, Encoding
 from blockfed.model.config import BlockConfig
 from blockfed.model.layout import Chunk
@@ -24,7 +24,7 @@ from blockfed.transport.runtime import tune_process
 CHUNK_BYTES = 1 << 20
 POOL_CHUNK_COUNT = 500
 REPETITION_COUNT = 7
-BACKENDS = {"NumPy": numpy_kernels, "C": _native}
+BACKENDS = {"NumPy": (numpy_kernels, numpy_ternary), "C": (_native, _ternary)}
 
 
 def generate_pool(encoding):
@@ -52,13 +52,18 @@ def list_cases():
                 (arrays[i], [(payload, 1.5) for payload in pool[i : i + size]]) for i in starts
             ]
             yield f"fold of {size}, {encoding}", kernels.fold_payloads, batches
-    for encoding in (Encoding.LOSSLESS, Encoding.INT8, Encoding.INT4):
+    for encoding in (Encoding.LOSSLESS, Encoding.INT8, Encoding.INT4, Encoding.TERNARY):
         yield f"encode, {encoding}", kernels.encode_values, [(array, encoding) for array in arrays]
     config = BlockConfig(name="block", tensors=("*",))
     chunk = Chunk(0, "block", TensorKind.PARAMETER, "F32", 0, CHUNK_BYTES, ())
     old_arrays = [kernels.view_values(payload.content) for payload in pools[Encoding.FLOAT32]]
     steps = [(config, chunk, old, (), new, 3) for old, new in zip(old_arrays, arrays, strict=True)]
     yield "advance", advance_chunk, steps
+    yield "advance, int4", advance_chunk, [(*step, Encoding.INT4) for step in steps]
+    ternary_steps = [
+        (*step, Encoding.TERNARY, r) for step, r in zip(steps, reversed(arrays), strict=True)
+    ]
+    yield "advance, ternary", advance_chunk, ternary_steps
     yield "BLAKE3", compute_digest, [(payload.content,) for payload in pools[Encoding.FLOAT32]]
 
 
@@ -66,7 +71,7 @@ def main():
     tune_process()
     cases, rates = list(list_cases()), defaultdict(list)
     for _ in range(REPETITION_COUNT):
-        for backend_name, kernels._backend in BACKENDS.items():
+        for backend_name, (kernels._backend, kernels._ternary) in BACKENDS.items():
             for name, function, argument_lists in cases:  # the lossless cases always run in C
                 started_at = time.process_time()
                 for arguments in argument_lists:

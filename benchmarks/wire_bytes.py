@@ -25,7 +25,7 @@ from blockfed.testing import LocalCluster
 from blockfed.torch import join_federation, write_initial_model
 from tests.operations.proxy import Proxy
 
-ENCODINGS = ("float32", "lossless", "int8", "int4")
+ENCODINGS = ("float32", "lossless", "int8", "int4", "ternary")
 
 
 @contextmanager

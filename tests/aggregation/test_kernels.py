@@ -3,7 +3,7 @@ import math
 import numpy as np
 import pytest
 
-from blockfed.codec import kernels, numpy_kernels
+from blockfed.codec import kernels, numpy_kernels, numpy_ternary
 from blockfed.codec.kernels import (
     compute_payload_squared_norm,
     decode_values,
@@ -14,7 +14,13 @@ from blockfed.model.codec import PLAINTEXT_ENCODINGS, Encoding, Payload
 from tests.aggregation.fuzzing import run_fuzzer
 
 SIZES = [1, 127, 128, 129, 1000, 70_001]
-FIXED_SIZE_ENCODINGS = [Encoding.FLOAT32, Encoding.BFLOAT16, Encoding.INT8, Encoding.INT4]
+FIXED_SIZE_ENCODINGS = [
+    Encoding.FLOAT32,
+    Encoding.BFLOAT16,
+    Encoding.INT8,
+    Encoding.INT4,
+    Encoding.TERNARY,
+]
 FLOAT32 = np.finfo(np.float32)
 
 
@@ -27,8 +33,15 @@ def native():
 
 @pytest.fixture(params=["numpy", "native"])
 def backend(request, monkeypatch):
-    module = numpy_kernels if request.param == "numpy" else request.getfixturevalue("native")
-    monkeypatch.setattr(kernels, "_backend", module)
+    if request.param == "numpy":
+        select_numpy(monkeypatch)
+    else:
+        request.getfixturevalue("native")
+
+
+def select_numpy(monkeypatch):
+    monkeypatch.setattr(kernels, "_ternary", numpy_ternary)
+    monkeypatch.setattr(kernels, "_backend", numpy_kernels)
 
 
 def generate_values(size, seed=0):
@@ -44,7 +57,7 @@ def misalign_payload(payload):
 
 @pytest.mark.parametrize("encoding", FIXED_SIZE_ENCODINGS)
 def test_count_values_inverts_payload_size(encoding):
-    counts = range(0, 1000, 2 if encoding is Encoding.INT4 else 1)
+    counts = range(0, 1000, max(8 // encoding.value_bits, 1))
     sizes = map(encoding.get_payload_size, counts)
 
     assert [encoding.count_values(size) for size in sizes] == list(counts)
@@ -64,7 +77,7 @@ def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, s
         ]
 
     actual = compute_results()
-    monkeypatch.setattr(kernels, "_backend", numpy_kernels)
+    select_numpy(monkeypatch)
 
     assert actual == compute_results()
 
@@ -103,6 +116,70 @@ def test_int4_decoder_reads_minus_eight_and_ignores_the_padding(backend):
 
     assert decode_values(payload).tolist() == [-16, 2, -16]
     assert compute_payload_squared_norm(payload) == 516
+
+
+def test_ternary_payload_has_the_documented_format(backend):
+    values = np.zeros(133, np.float32)
+    values[[0, 1, 33, 127]] = 3, 0.01, -2, 1
+    values[128:] = 4, -6, 1, 2, -5  # the threshold is 2.52
+
+    payload = kernels.CODECS[Encoding.TERNARY].encode_step(values)
+
+    expected_bytes = bytes([0x01, 0x0C, *[0] * 29, 0x40, 0x31, 0x03])
+    assert bytes(payload.content) == b"\x00\x40\xa0\x40" + expected_bytes  # the scales 2 and 5
+
+
+def test_mean_of_ternary_uploads_keeps_their_common_part(backend):
+    generator = np.random.default_rng(0)
+    common = generator.normal(0, 0.3, 10_000)
+    deltas = np.float32(common + generator.normal(size=(200, len(common))))
+
+    mean = fold_payloads(
+        None, [(encode_values(delta, Encoding.TERNARY), 1 / 200) for delta in deltas]
+    )
+
+    assert mean @ common / (common @ common) == pytest.approx(1, abs=0.02)
+
+
+def test_outlier_enlarges_a_ternary_scale_by_at_most_half(backend):
+    values = np.float32([100, *[2] * 97, *[0] * 30])  # the mean of the nonzero values is 3
+
+    assert set(decode_values(encode_values(values, Encoding.TERNARY))) == {4.5, 0}
+
+
+def test_ternary_decoder_reads_minus_two_and_ignores_the_padding(backend):
+    payload = Payload(Encoding.TERNARY, 3, memoryview(b"\x00\x40" + bytes([0b01_11_01_10])))
+
+    assert decode_values(payload).tolist() == [-4, 2, -2]
+    assert compute_payload_squared_norm(payload) == 24
+
+
+def test_ternary_backends_agree_on_random_bits_of_every_length(native):
+    generator = np.random.default_rng(0)
+    for size in range(1, 400):
+        bits = generator.integers(2**32, size=size, dtype=np.uint32)
+        values = (bits & (2**32 - 1, 0xBFFFFFFF, 0x80FFFFFF)[size % 3]).view(np.float32)
+        content = memoryview(generator.bytes(Encoding.TERNARY.get_payload_size(size)))
+        payloads, sums = np.zeros((2, len(content)), np.uint8), np.zeros((2, size), np.float32)
+        for module, payload, total in zip(
+            (kernels._ternary, numpy_ternary), payloads, sums, strict=True
+        ):
+            module.quantize(payload, values, size % 2)
+            module.fold(total, None, ((content, 0.3),))
+
+        assert np.array_equal(*payloads)
+        assert np.array_equal(*sums, equal_nan=True)
+        expected_norm = pytest.approx(
+            numpy_ternary.compute_squared_norm(content, size), nan_ok=True
+        )
+        assert kernels._ternary.compute_squared_norm(content, size) == expected_norm
+
+
+@pytest.mark.parametrize("scale_bits", [0x7FC0, 0x7F80, 0x7F00, 0xBF80])
+def test_malformed_ternary_scale_has_no_finite_norm(backend, scale_bits):
+    content = memoryview(np.uint16([scale_bits, 0]).tobytes())
+
+    assert math.isnan(compute_payload_squared_norm(Payload(Encoding.TERNARY, 8, content)))
 
 
 @pytest.mark.parametrize("size", SIZES)
@@ -221,5 +298,6 @@ def test_sparse_lossy_payload_is_compressed(native, encoding):
     assert kernels.compress_payload(zeros).content == b""
 
 
-def test_fuzzing_under_sanitizers_finds_no_error(tmp_path):
-    run_fuzzer("fuzz_native.c", [generate_values(size).tobytes() for size in SIZES[:-1]], tmp_path)
+@pytest.mark.parametrize("target_name", ["fuzz_native.c", "fuzz_ternary.c"])
+def test_fuzzing_under_sanitizers_finds_no_error(tmp_path, target_name):
+    run_fuzzer(target_name, [generate_values(size).tobytes() for size in SIZES[:-1]], tmp_path)

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from blockfed import Operator
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.testing import LocalCluster
@@ -122,6 +123,8 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
     status = operator.get_status(TIMEOUT)
     for name in ["worker-0", *sorted(status.replicas, key=status.leader.__eq__), "worker-1"]:
         assert operator.get_status(TIMEOUT).feature_level == MIN_PROTOCOL_VERSION
+        with pytest.raises(RequestError, match=r"needs feature level 4|encodings\.download"):
+            operator.change_settings({"encodings.download": "ternary"}, TIMEOUT)
         nodes[name].stop()
         nodes[name].start()
         expected_releases[name] = RELEASE
@@ -147,10 +150,13 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         assert "not persisted" not in site.read_log()
 
 
-def test_old_pytorch_sites_train_in_a_new_federation(tmp_path, previous_source, resources):
+@pytest.mark.parametrize("encoding", ["int4", "ternary"])
+def test_old_pytorch_sites_train_in_a_new_federation(
+    tmp_path, previous_source, resources, encoding
+):
     tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
     config = CONFIG + 'model = { lookup_tables = ["0.weight"] }\n'
-    config += 'encodings = { upload = "int4", download = "int4" }'
+    config += f'encodings = {{ upload = "{encoding}", download = "{encoding}" }}'
     inputs = write_init_inputs(tmp_path, config, tensors)
     cluster = resources.enter_context(LocalCluster(*inputs, tmp_path, 1, 2, partitionable=False))
     sites = [

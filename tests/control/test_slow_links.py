@@ -19,7 +19,7 @@ rounds = { duration_seconds = 3600, min_contributors = 1 }
 cluster = { chunk_bytes = 65536, batch_delay_seconds = 0.1 }
 blocks = [{ name = "all", tensors = ["*"] }]
 """
-VALUE_COUNT = 1 << 17  # of the trained tensor: about 380 kB as lossless, and 70 kB as int4
+VALUE_COUNT = 1 << 17  # of the trained tensor: about 380 kB as lossless, and 35 kB as ternary
 
 
 @pytest.fixture(scope="module")
@@ -67,9 +67,9 @@ def test_status_names_a_slow_site_until_its_setting_is_applied(cluster):
         (900, False, None),  # the frozen tensor does not count
         (600, False, "encodings.upload=lossless,int8"),
         (300, False, "encodings.upload=lossless,int8 encodings.download=int8"),
-        (150, False, "encodings.upload=lossless,int8,int4 encodings.download=int4"),
-        (35, False, "encodings.download=int4 rounds.duration_seconds=398"),
-        (2180, True, "set encodings.download=int4"),
+        (80, False, "encodings.upload=lossless,int8,int4,ternary encodings.download=ternary"),
+        (35, False, "encodings.download=ternary rounds.duration_seconds=199"),
+        (2150, True, "set encodings.download=ternary"),
     ],
 )
 def test_alert_proposes_the_most_exact_sufficient_setting(
@@ -91,4 +91,4 @@ def test_init_prints_the_transfer_time_of_each_encoding(tmp_path):
 
     output = run_blockfed("init", *inputs, "--directory", tmp_path / "new", check=True).stdout
 
-    assert "2.2 s as lossless, 0.8 s as int8, 0.4 s as int4" in output
+    assert "2.2 s as lossless, 0.8 s as int8, 0.4 s as int4, 0.2 s as ternary" in output

@@ -166,11 +166,12 @@ async def _change_roster_randomly(simulation, counts):
             node.loop.create_task(add_site(node, site, kind))
 
 
-def run_masked_schedule(seed):
+def run_masked_schedule(seed, download="float32"):
     """Odd seeds also force delegated chunks and compaction."""
     generator, auditors = random.Random(seed), []
     config = draw_config(generator)
-    config = replace(config, probe=config.probe.replace(is_masked=True, encodings=EncodingConfig()))
+    encodings = EncodingConfig(download=download)
+    config = replace(config, probe=config.probe.replace(is_masked=True, encodings=encodings))
     probability = generator.choice([0.1, 0.25, 0.5])
     features = [name for name in FEATURES if generator.random() < probability]
     other_steps = [*faults.ROUND_STEPS, *faults.RECOVERY_STEPS, masks.CHECK_ENVELOPES.path]

@@ -153,6 +153,19 @@ def train_rounds(cluster, directory, step_count, round_count=None, model=None):
     return updates
 
 
+def test_ternary_transfers_spend_the_same_budget(cluster, directory):
+    keys = "encodings.upload", "encodings.download"
+    cluster.operator.change_settings(dict.fromkeys(keys, "ternary"))
+    try:
+        updates = train_rounds(cluster, directory, 9)
+    finally:
+        cluster.operator.change_settings(dict.fromkeys(keys))
+
+    assert [(u.encoding, u.step_count) for u in updates] == [("ternary", 9), ("ternary", 3)]
+    assert count_charged_steps(directory) == PLANNED_STEP_COUNT
+    cluster.operator.roll_back(0)  # a residual would enter a later test's round
+
+
 @pytest.mark.parametrize("wrap_model", [lambda model: model, GradSampleModule])
 def test_loop_ends_at_the_budget(cluster, directory, wrap_model):
     updates = train_rounds(cluster, directory, 9, model=wrap_model(create_model()))

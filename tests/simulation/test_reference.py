@@ -169,6 +169,45 @@ def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, downlo
     assert check_chunks(reference, [aggregate_chunk(c, other_sites) for c in layout.chunks])
 
 
+@pytest.mark.parametrize("round_bytes", [0, 10**12], ids=["every_element", "sampled"])
+@pytest.mark.parametrize(
+    ("site_count", "residual_factor"), [(400, 1), (399, 1), (400, 0), (400, 2)]
+)
+def test_ternary_rounds_fail_only_with_a_missing_site_or_a_wrong_residual(
+    round_bytes, site_count, residual_factor
+):
+    workload = WORKLOAD.replace(encodings=EncodingConfig(upload="ternary", download="ternary"))
+    table, reference = ValueTable(workload), Reference(workload, LAYOUT, round_bytes)
+    states = [
+        (generate_initial_chunk(chunk), np.zeros(chunk.value_count, "f4"))
+        for chunk in LAYOUT.chunks
+    ]
+
+    def commit_round(number, sites, residual_factor):
+        parent = sample_chunks(reference, [values for values, _ in states])
+        for chunk, (values, residual) in zip(LAYOUT.chunks, states, strict=True):
+            members = [site for site in sites if chunk.block in site.example_counts]
+            weights = [site.example_counts[chunk.block] for site in members]
+            total = fold_chunk(
+                [table.generate_payload(s.index, number - 1, chunk) for s in members], weights
+            )
+            arguments = LAYOUT.blocks[chunk.block].config, chunk, values, (), total, sum(weights)
+            step = advance_chunk(*arguments, "ternary", residual * residual_factor)
+            states[chunk.index] = step.values, step.residual
+        samples = sample_chunks(reference, [values for values, _ in states])
+        return list(
+            reference.check_version(
+                number, parent, samples, [Contribution(s, number - 1) for s in SITES]
+            )
+        )
+
+    assert commit_round(1, SITES, 1) == []
+    sites = sorted(SITES, key=lambda site: site is LIGHTEST_SITE)[:site_count]
+    assert (commit_round(2, sites, residual_factor) == []) == (
+        (site_count, residual_factor) == (400, 1)
+    )
+
+
 def test_deltas_differ_by_site_base_version_and_chunk():
     windows = [
         TABLE.decode_delta(site_index, base_version, chunk, slice(4)).tobytes()

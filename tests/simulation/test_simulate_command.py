@@ -235,7 +235,7 @@ def test_documented_workload_file_is_valid(start_simulation, tmp_path):
     assert (tmp_path / "model.safetensors").stat().st_size > 4 * 2_500_000
 
 
-@pytest.mark.parametrize(("encoding", "ratio"), [("int8", 3.8), ("int4", 7.45)])
+@pytest.mark.parametrize(("encoding", "ratio"), [("int8", 3.8), ("int4", 7.45), ("ternary", 14.98)])
 def test_lossy_encoding_reduces_the_bytes_of_every_round(start_simulation, encoding, ratio):
     options = ("--rounds", 4, "--encoding", encoding, "--site-processes", 2)
     workload = scale_workload(resize_sites(load_workload("tuvara"), 12), 0.001, None)

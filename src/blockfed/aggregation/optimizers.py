@@ -23,6 +23,7 @@ class ChunkStep(NamedTuple):
     optimizer_state: Sequence[Values]
     squared_step_norm: float
     encoded_step: Payload | None = None  # its sum with the old values is `values`
+    residual: Values | None = None  # what a ternary step has deferred, unless that is zero
 
 
 def advance_chunk(
@@ -33,10 +34,12 @@ def advance_chunk(
     accumulator: Values,
     total_weight: float,
     step_encoding: Encoding | None = None,  # None: the schema's
+    residual: Values | None = None,
 ) -> ChunkStep | None:
     """Return the chunk's next state, or None if it would not be finite in the chunk's dtype.
 
     An empty `optimizer_state`, or another optimizer's, is the initial one.
+    The step includes `residual` in every encoding, and only a ternary one leaves a new residual.
     No argument is modified.
     """
     state: Sequence[Values] = ()
@@ -48,18 +51,30 @@ def advance_chunk(
             values = result.values.clip(-limit, limit)
             result = result._replace(values=values, largest_magnitude=limit)
     else:
-        direction, divisor = accumulator, total_weight
+        direction, divisor, factor = accumulator, total_weight, config.learning_rate
         if config.optimizer != "none":
             mean, divisor = add_quotients(None, accumulator, total_weight).values, 1
             direction, state = _compute_direction(config, mean, optimizer_state)
         codec = CODECS[step_encoding or chunk.step_encoding]
-        result = codec.apply_step(old_values, direction, divisor, config.learning_rate)
+        is_ternary = codec.encoding is Encoding.TERNARY
+        if is_ternary or residual is not None:
+            direction = add_quotients(residual, direction, divisor, factor).values
+            divisor = factor = 1
+        result = codec.apply_step(old_values, direction, divisor, factor)
+        residual = _compute_residual(direction, old_values, result.values) if is_ternary else None
     is_finite = result.largest_magnitude <= MAX_VALUES[chunk.dtype] and all(
         find_largest_magnitude(values) <= MAX_VALUES["F32"] for values in state
     )
-    return (
-        ChunkStep(result.values, state, result.squared_norm, result.payload) if is_finite else None
-    )
+    step = ChunkStep(result.values, state, result.squared_norm, result.payload, residual)
+    return step if is_finite else None
+
+
+@np.errstate(all="ignore")
+def _compute_residual(step: Values, old_values: Values, new_values: Values) -> Values | None:
+    """Return the part of `step` that `new_values` lack, including the rounding of their sum."""
+    residual = old_values - new_values
+    residual += step
+    return residual if residual[0] or residual.any() else None
 
 
 @np.errstate(all="ignore")

@@ -13,25 +13,10 @@
 #include <string.h>
 
 #include "_fold.h"
-
-#if !defined(__x86_64__) || !defined(__GLIBC__) || !__has_attribute(target_clones)
-#define MULTIVERSIONED
-#elif __GNUC__ >= 12
-#define MULTIVERSIONED __attribute__((target_clones("arch=x86-64-v4", "avx2", "default")))
-#else
-#define MULTIVERSIONED __attribute__((target_clones("avx512f", "avx2", "default")))
-#endif
-#define INLINE static inline __attribute__((always_inline))
-
-enum { GROUP_SIZE = 128, PREFETCH_BYTES = 2048, CACHE_LINE_BYTES = 64 };
+#include "_groups.h"
 
 /* The value is the size of one encoded element in bits. */
 typedef enum { INT4 = 4, INT8 = 8, BFLOAT16 = 16, FLOAT32 = 32 } Encoding;
-
-/* A payload may start at any address. */
-typedef float Float32 __attribute__((aligned(1), may_alias));
-typedef uint16_t Bits16 __attribute__((aligned(1), may_alias));
-typedef uint32_t Bits32 __attribute__((aligned(1), may_alias));
 
 INLINE int has_scales(Encoding encoding) { return encoding <= INT8; }
 
@@ -48,19 +33,6 @@ INLINE Py_ssize_t get_scales_size(Encoding encoding, Py_ssize_t value_count) {
 /* The offset of the group that begins with value `start`, or with `value_count` the payload's size. */
 INLINE Py_ssize_t get_offset(Encoding encoding, Py_ssize_t value_count, Py_ssize_t start) {
     return get_scales_size(encoding, value_count) + ((start * encoding + 7) >> 3);
-}
-
-INLINE float convert_bits(uint32_t bits) {
-    float value;
-    memcpy(&value, &bits, sizeof value);
-    return value;
-}
-
-/* Ordered like the magnitudes, with NaN above infinity. */
-INLINE int32_t get_magnitude_bits(float value) {
-    int32_t bits;
-    memcpy(&bits, &value, sizeof bits);
-    return bits & INT32_MAX;
 }
 
 /* One group of a payload. */
@@ -105,18 +77,6 @@ INLINE float decode_value(Encoding encoding, Group group, int index) {
     if (encoding == FLOAT32) return ((const Float32 *)group.elements)[index];
     return convert_bits((uint32_t)((const Bits16 *)group.elements)[index] << 16);
 }
-
-/* Runs `statement` for each group. A constant `size` keeps a whole group in registers. */
-#define FOR_EACH_GROUP(value_count, statement) FOR_EACH_GROUP_FROM(0, value_count, statement)
-#define FOR_EACH_GROUP_FROM(first, value_count, statement)                   \
-    for (Py_ssize_t start = first; start < (value_count); start += GROUP_SIZE) { \
-        const int size = (int)Py_MIN((value_count) - start, GROUP_SIZE);     \
-        if (size == GROUP_SIZE) {                                            \
-            const int size = GROUP_SIZE;                                     \
-            statement;                                                       \
-        } else                                                               \
-            statement;                                                       \
-    }
 
 /* An int4 value has 16 possible products or squares, which one vector lookup selects. These three
  * functions process the complete groups, and return their count of values: 0 on another CPU. */

@@ -10,16 +10,17 @@ from typing import TYPE_CHECKING, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.codec import numpy_kernels
+from blockfed.codec import numpy_kernels, numpy_ternary
 from blockfed.codec.numpy_lossless import decode_lossless
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.dtypes import get_dtype
 
 try:
     from blockfed.codec import _native as _backend
+    from blockfed.codec import _ternary
 except ImportError:  # installed without a C compiler
     if not TYPE_CHECKING:
-        _backend = numpy_kernels
+        _backend, _ternary = numpy_kernels, numpy_ternary
 
 try:
     from blockfed.codec import _lossless
@@ -65,6 +66,9 @@ class Codec:
     def encode_values(self, values: Values) -> Payload:
         return Payload(self.encoding, len(values), self._encode(values))
 
+    def encode_step(self, values: Values) -> Payload:
+        return self.encode_values(values)
+
     def apply_step(
         self, base: Values, direction: Values, divisor: float = 1, factor: float = 1
     ) -> AppliedStep:
@@ -74,7 +78,7 @@ class Codec:
         """
         if self.encoding.is_exact:
             return add_quotients(base, direction, divisor, factor)
-        payload = self.encode_values(add_quotients(None, direction, divisor, factor).values)
+        payload = self.encode_step(add_quotients(None, direction, divisor, factor).values)
         values = fold_payloads(base, [(payload, 1)])
         squared_norm = compute_payload_squared_norm(payload)
         return AppliedStep(values, payload, squared_norm, find_largest_magnitude(values))
@@ -136,6 +140,18 @@ class _Int4Codec(Codec):
         return result
 
 
+class _TernaryCodec(_Int4Codec):
+    def encode_step(self, values: Values) -> Payload:
+        """Unlike an upload, a step needs no gain, because its residual follows later."""
+        return Payload(self.encoding, len(values), _encode_ternary(values, has_gain=False))
+
+    def fold_terms(self, output: Values, parent: Values | None, terms: Terms) -> None:
+        _ternary.fold(output, parent, terms)
+
+    def compute_squared_norm(self, content: memoryview, value_count: int) -> float:
+        return _ternary.compute_squared_norm(content, value_count)
+
+
 class _MaskedCodec(Codec):
     """Its `Values` hold the bits of uint32 ring elements, which no float operation may touch."""
 
@@ -193,6 +209,12 @@ def _quantize_values(encoding: Encoding, values: Values) -> memoryview:
     return content.data
 
 
+def _encode_ternary(values: Values, has_gain: bool = True) -> memoryview:
+    content = np.empty(Encoding.TERNARY.get_payload_size(len(values)), np.uint8)
+    _ternary.quantize(content, values, has_gain)
+    return content.data
+
+
 CODECS = {
     codec.encoding: codec
     for codec in (
@@ -201,6 +223,7 @@ CODECS = {
         Codec(Encoding.BFLOAT16, _encode_bfloat16),
         Codec(Encoding.INT8, partial(_quantize_values, Encoding.INT8)),
         _Int4Codec(Encoding.INT4, partial(_quantize_values, Encoding.INT4)),
+        _TernaryCodec(Encoding.TERNARY, _encode_ternary),
         _MaskedCodec(Encoding.MASKED, view_bytes),
     )
 }

@@ -112,7 +112,7 @@ def _split_payload(
     return content[:scales_size].view(np.float32), content[scales_size:]
 
 
-def _split_groups(elements: Elements, group_size: int) -> tuple[Elements, Elements]:
+def split_groups(elements: Elements, group_size: int) -> tuple[Elements, Elements]:
     """Return the complete groups and the remainder, each with one row per group."""
     stop = len(elements) - len(elements) % group_size
     return elements[:stop].reshape(-1, group_size), elements[None, stop:]
@@ -120,10 +120,10 @@ def _split_groups(elements: Elements, group_size: int) -> tuple[Elements, Elemen
 
 def _pack_nibbles(elements: Elements) -> Elements:
     padded = np.pad(elements, (0, len(elements) % 2))
-    halves = (np.hsplit(groups, 2) for groups in _split_groups(padded, GROUP_SIZE))
+    halves = (np.hsplit(groups, 2) for groups in split_groups(padded, GROUP_SIZE))
     return np.concatenate([low & 15 | high << 4 for low, high in halves], axis=None, dtype=np.int8)
 
 
 def _unpack_nibbles(packed: Elements) -> Elements:
-    groups = [np.hstack([g << 4 >> 4, g >> 4]) for g in _split_groups(packed, GROUP_SIZE // 2)]
+    groups = [np.hstack([g << 4 >> 4, g >> 4]) for g in split_groups(packed, GROUP_SIZE // 2)]
     return np.concatenate(groups, axis=None, dtype=np.int8)

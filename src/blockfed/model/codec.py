@@ -20,6 +20,7 @@ class Encoding(StrEnum):
     INT8 = "int8", 4, 8, 4  # every group's float32 scale, then every value
     INT4 = "int4", 5, 4, 4  # likewise; a group's first half is in the low nibbles
     MASKED = "masked", 6, 32, 0  # weighted by the site; only a sum of several can be decoded
+    TERNARY = "ternary", 7, 2, 2  # every group's bfloat16 scale, then every value as -1, 0 or 1
 
     frame_code: int  # 1-15, in a frame's header
     value_bits: int

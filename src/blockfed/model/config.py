@@ -48,7 +48,7 @@ EpochLimit = Annotated[Annotated[float, Field(gt=0)] | None, OMIT_IF_NONE]
 # A federation sets only the precision. Each sender decides whether to compress float32.
 Precision = Annotated[Encoding, AfterValidator(_validate_precision)]
 DownloadPrecision = Annotated[
-    Literal["float32", "int8", "int4"],
+    Literal["float32", "int8", "int4", "ternary"],
     BeforeValidator(lambda name: "float32" if name == Encoding.LOSSLESS else name),
 ]
 
@@ -111,7 +111,11 @@ class EncodingConfig(Record):
 
 
 class EncodingSettings(Record):
-    """The table `[encodings]`. Each update has one of `upload`, which has the most exact first."""
+    """The table `[encodings]`. Each update has one of `upload`, which has the most exact first.
+
+    The lossy ones move 2 to 15 times fewer bytes, for sites that miss rounds. They are off by
+    default because they change the result. See journal/wire-encodings.md and journal/ternary.md.
+    """
 
     upload: Annotated[tuple[Precision, ...], Field(min_length=1)] = (Encoding.FLOAT32,)
     download: DownloadPrecision = "float32"
@@ -130,11 +134,19 @@ class EncodingSettings(Record):
     def step_encoding(self) -> Encoding:
         return Encoding.LOSSLESS if self.download == "float32" else Encoding(self.download)
 
+    def validate_masking(self) -> None:
+        """Raise `ValueError` unless a federation with secure aggregation can have these."""
+        if Encoding.TERNARY in self.upload:
+            raise ValueError(
+                "encodings.upload cannot have ternary with secure aggregation, because a masked "
+                "value takes 32 bits; set only encodings.download to ternary"
+            )
+
     def build_schema_encodings(self) -> EncodingConfig:
-        """Return the encodings for the schema, whose stored format has no int4."""
+        """Return the encodings for the schema, whose stored format has neither int4 nor ternary."""
         return EncodingConfig(
-            upload=Encoding.INT8 if self.upload[0] is Encoding.INT4 else self.upload[0],
-            download="float32" if self.download == "int4" else self.download,
+            upload=Encoding.INT8 if self.upload[0].value_bits < 8 else self.upload[0],
+            download="int8" if self.download == "int8" else "float32",
         )
 
 
@@ -281,6 +293,8 @@ class FederationConfig(Settings):
             raise ValueError("optimizers: unknown key; set a block's optimizer in [[blocks]]")
         if all(block.private for block in self.blocks):
             raise ValueError("every block is private; at least one must be shared")
+        if self.secure_aggregation.enabled:
+            self.encodings.validate_masking()
         return self
 
 

@@ -47,6 +47,8 @@ class StoredChunk(Record):
     digest: Digest
     # The server optimizer's state for this chunk.
     optimizer_digests: tuple[Digest, ...] = Field(default=(), exclude_if=operator.not_)
+    # From feature level 4: what ternary steps have not yet added to the values.
+    residual_digest: Digest | None = Field(default=None, exclude_if=operator.not_)
     step: LegacyStep | None = Field(default=None, exclude_if=operator.not_)  # the last, if int8
     # From feature level 2: consecutive steps, of which the last one gives `digest`.
     steps: tuple[StoredStep, ...] = Field(default=(), exclude_if=operator.not_)
@@ -65,7 +67,8 @@ class StoredChunk(Record):
     @property
     def state_digests(self) -> tuple[Digest, ...]:
         """What the next revision is computed from. Unlike a step, it must never be lost."""
-        return (self.digest, *self.optimizer_digests)
+        digests = (self.digest, *self.optimizer_digests)
+        return (*digests, self.residual_digest) if self.residual_digest else digests
 
     def list_steps(self, chunk: Chunk) -> tuple[StoredStep, ...]:
         """Return `steps`, also for a revision of feature level 1."""

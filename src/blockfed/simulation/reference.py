@@ -3,6 +3,7 @@
 It shares no code with the aggregator. Weights, deltas and K come from the workload.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
@@ -14,6 +15,7 @@ from blockfed.model.layout import Chunk, Layout
 from blockfed.simulation.population import SitePlan, build_sites
 from blockfed.simulation.values import Indexes, ValueTable
 from blockfed.simulation.workload import MAX_MASKED_DELTA, RELEASE_RULES, BlockSpec, Workload
+from blockfed.testing.history.ternary import Residual
 
 MAX_EXHAUSTIVE_ROUND_BYTES = 5 * 10**9
 MAX_EXHAUSTIVE_MODEL_BYTES = 500 * 10**6
@@ -45,6 +47,7 @@ class Reference:
         self._step_encoding = Encoding(workload.encodings.download)
         self._table = ValueTable(workload)
         self._ring_unit = _compute_ring_unit(workload) if workload.is_masked else 0
+        self._residuals: dict[int, Residual] = defaultdict(Residual)  # by chunk index
         generator = np.random.default_rng(workload.seed)
         self._indexes = [self._choose_indexes(chunk, generator) for chunk in layout.chunks]
 
@@ -65,15 +68,20 @@ class Reference:
     def check_version(
         self, number: int, parent: Samples, samples: Samples, counted: Sequence[Contribution]
     ) -> Iterator[str]:
-        """Yield a description of each block of version `number` that has a wrong value."""
+        """Yield a description of each block of version `number` that has a wrong value.
+
+        With ternary steps, call it once for each version, in order.
+        """
         for block in self._workload.blocks:
             members, weights = self._select_members(number, block, counted)
             shares = weights / weights.sum()
             ring_tolerance = self._ring_unit / 2 / weights.mean() if members else 0
             for chunk in self._layout.blocks[block.name].chunks:
-                expected, tolerance = self._compute_chunk(chunk, parent, members, shares)
                 actual = samples[chunk.index]
-                if not (is_close := np.abs(actual - expected) <= tolerance + ring_tolerance).all():
+                expected, tolerance = self._compute_chunk(
+                    chunk, parent[chunk.index], actual, members, shares, ring_tolerance
+                )
+                if not (is_close := np.abs(actual - expected) <= tolerance).all():
                     first = is_close.argmin()
                     yield (
                         f"version {number}, block {block.name}, chunk {chunk.index}: "
@@ -108,34 +116,36 @@ class Reference:
     def _compute_chunk(
         self,
         chunk: Chunk,
-        parent: Samples,
+        parent: NDArray[np.float32],
+        actual: NDArray[np.float32],
         members: Sequence[Contribution],
         shares: NDArray[np.float64],
+        ring_tolerance: float,
     ) -> tuple[NDArray[np.float64], NDArray[np.float64] | float]:
         """Return the expected values and the tolerance, which is zero for a held block."""
-        expected = parent[chunk.index].astype(np.float64)
+        old = parent.astype(np.float64)
         if not members:
-            return expected, 0
-        indexes, term = self._indexes[chunk.index], np.empty_like(expected)
-        absolute_sum = np.zeros_like(expected)
+            return old, 0
+        indexes, (step, term, absolute_sum) = self._indexes[chunk.index], np.zeros((3, len(old)))
         for member, share in zip(members, shares, strict=True):
             delta = self._table.decode_delta(member.site.index, member.base_version, chunk, indexes)
-            expected += np.multiply(delta, share, out=term, dtype=np.float64)
+            step += np.multiply(delta, share, out=term, dtype=np.float64)
             absolute_sum += np.abs(term, out=term)
-        roundoffs = np.abs(expected) + SUM_ROUNDOFF_COUNT * absolute_sum
-        tolerance = FLOAT32_ROUNDOFF * roundoffs
-        if not self._step_encoding.is_exact:
-            tolerance += _compute_step_tolerance(
-                expected - parent[chunk.index], self._step_encoding
-            )
-        return expected, tolerance
+        tolerance = FLOAT32_ROUNDOFF * SUM_ROUNDOFF_COUNT * absolute_sum + ring_tolerance
+        if self._step_encoding is Encoding.TERNARY:
+            residual = self._residuals[chunk.index]
+            tolerance += FLOAT32_ROUNDOFF * 2 * (np.abs(residual.values) + np.abs(actual - old))
+            step, tolerance = residual.add_round(step, tolerance, actual - old)
+        elif not self._step_encoding.is_exact:
+            tolerance += _compute_step_tolerance(step, self._step_encoding)
+        return old + step, tolerance + FLOAT32_ROUNDOFF * (np.abs(old + step) + tolerance)
 
     def _choose_indexes(self, chunk: Chunk, generator: np.random.Generator) -> Indexes:
         """Return every index, or the first, the last and a random one from each equal range."""
         size = chunk.size // 4
         if self.is_exhaustive or size <= SAMPLES_PER_CHUNK:
             return slice(None)
-        if not self._step_encoding.is_exact:  # whole groups: the error depends on their maxima
+        if not self._step_encoding.is_exact:  # whole groups: the error depends on all their values
             last_group = (size - 1) // GROUP_SIZE
             groups = np.unique([0, last_group, *generator.integers(last_group + 1, size=2)])
             indexes = (groups[:, None] * GROUP_SIZE + np.arange(GROUP_SIZE)).ravel()

@@ -8,6 +8,7 @@ from xxhash import xxh3_64_intdigest
 
 from blockfed.codec.kernels import Values, encode_values
 from blockfed.model.codec import GROUP_SIZE, Encoding, Payload
+from blockfed.model.dtypes import get_dtype
 from blockfed.model.layout import Chunk
 from blockfed.simulation.workload import ValueKind, Workload
 
@@ -109,14 +110,15 @@ def _decode_payload(payload: Payload, indexes: Indexes) -> NDArray[np.floating]:
     if encoding is Encoding.BFLOAT16:
         return (np.frombuffer(content, np.uint16)[indexes].astype(np.uint32) << 16).view(np.float32)
     positions = np.arange(value_count) if isinstance(indexes, slice) else indexes
-    scales = np.frombuffer(content, np.float32, -(-value_count // GROUP_SIZE))
+    scale_dtype = get_dtype("BF16" if encoding is Encoding.TERNARY else "F32")
+    scales = np.frombuffer(content, scale_dtype, -(-value_count // GROUP_SIZE))
     packed = np.frombuffer(content, np.int8, offset=scales.nbytes)
     groups, offsets = np.divmod(positions, GROUP_SIZE)
-    if encoding is Encoding.INT4:
-        byte_counts = (np.minimum(value_count - groups * GROUP_SIZE, GROUP_SIZE) + 1) // 2
-        is_high, byte_offsets = np.divmod(offsets, byte_counts)
-        nibbles = packed[groups * (GROUP_SIZE // 2) + byte_offsets] >> 4 * is_high
-        elements = (nibbles + 8) % 16 - 8
+    if (bits := encoding.value_bits) < 8:
+        byte_counts = (np.minimum(value_count - groups * GROUP_SIZE, GROUP_SIZE) * bits + 7) // 8
+        field_indexes, byte_offsets = np.divmod(offsets, byte_counts)
+        fields = packed[groups * (GROUP_SIZE * bits // 8) + byte_offsets] >> bits * field_indexes
+        elements = (fields + 2 ** (bits - 1)) % 2**bits - 2 ** (bits - 1)
     else:
         elements = packed[positions]
     values: NDArray[np.float64] = scales[groups].astype(np.float64) * elements

@@ -59,7 +59,7 @@ def list_revisions(layout: Layout, manifest: Manifest) -> Iterator[ChunkRevision
     layout = layout.select_extensions(manifest.extensions)
     for index, stored in manifest.index_chunks(layout).items():
         chunk = layout.chunks[index]
-        yield from (ChunkRevision(digest, chunk) for digest in stored.optimizer_digests)
+        yield from (ChunkRevision(digest, chunk) for digest in stored.state_digests[1:])
         revision = manifest.blocks[chunk.block].revision
         yield ChunkRevision(stored.digest, chunk, stored.list_steps(chunk), revision)
 

@@ -106,6 +106,7 @@ class Finalizer:
             weighted_sum,
             total_weight,
             chunk.select_encoding(step_encoding or chunk.step_encoding),
+            view_values(payloads[old.residual_digest]) if old.residual_digest else None,
         )
         chain_limit = min(MAX_STEPS_PER_CHUNK, -(-MAX_STEP_COUNT // len(self._layout.chunks)))
         return None if step is None else _build_result(chunk, old, step, chain_limit)
@@ -130,8 +131,13 @@ def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_coun
     digests = tuple(map(compute_digest, contents))
     payloads = dict(zip(digests, contents, strict=True))
     new = StoredChunk(digest=digests[0], optimizer_digests=digests[1:])
+    if step.residual is not None:
+        residual_digest = compute_digest(residual := view_bytes(step.residual))
+        payloads[residual_digest], new = residual, new.replace(residual_digest=residual_digest)
     if new.digest == old.digest:  # its steps still lead to it
-        new = old.replace(optimizer_digests=new.optimizer_digests)
+        new = old.replace(
+            optimizer_digests=new.optimizer_digests, residual_digest=new.residual_digest
+        )
     elif step.encoded_step is not None:
         encoding, _, content = step.encoded_step
         digest = compute_digest(content)

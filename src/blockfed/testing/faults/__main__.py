@@ -9,7 +9,7 @@ from typing import Annotated
 import typer
 
 from blockfed.model.codec import Encoding
-from blockfed.model.config import EncodingConfig
+from blockfed.model.config import DownloadPrecision, EncodingConfig
 from blockfed.operator.operator import Operator
 from blockfed.testing.faults.catalog import (
     COMBINED_FAULT_TYPES,
@@ -24,13 +24,19 @@ from blockfed.testing.history import Probe
 from blockfed.testing.history.events import Fault, LatestRead
 from blockfed.testing.record import read_events
 
-INT8_ENCODINGS = EncodingConfig(upload=Encoding.INT8, download="int8")
 FAULT_NAMES = [*FAULT_TYPES, *EXTENDED_FAULT_TYPES, *COMBINED_FAULT_TYPES, *MASKED_FAULT_TYPES]
 Mixed = Annotated[
     bool, typer.Option(help="Add continuous sites, connection limits and a reader by number.")
 ]
 
 app = typer.Typer(add_completion=False, no_args_is_help=True, help=__doc__, rich_markup_mode=None)
+
+
+def _select_encodings(int8: bool, ternary: bool, is_masked: bool = False) -> EncodingConfig:
+    if int8 and ternary:
+        raise typer.BadParameter("--int8 excludes --ternary")
+    name: DownloadPrecision = "int8" if int8 else "ternary" if ternary else "float32"
+    return EncodingConfig(upload=Encoding.FLOAT32 if is_masked else Encoding(name), download=name)
 
 
 @app.command("run")
@@ -42,6 +48,7 @@ def run_locally(
     chunk_bytes: int = 65536,
     round_seconds: float = 1,
     int8: bool = False,
+    ternary: bool = False,
     mixed: Mixed = False,
     extended: Annotated[
         bool, typer.Option(help="Add exits, evaluations, buffer-only updates, and their faults.")
@@ -67,7 +74,7 @@ def run_locally(
         raise typer.BadParameter(f"{directory} already exists")
     logging.basicConfig(format="%(asctime)s %(message)s")
     logging.getLogger("blockfed.testing").setLevel(logging.INFO)
-    encodings = INT8_ENCODINGS if int8 else EncodingConfig()
+    encodings = _select_encodings(int8, ternary, secure_aggregation)
     probe = Probe(replica_count=replicas, chunk_bytes=chunk_bytes, encodings=encodings)
     plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds, is_extended=extended)
     plan = plan.add_mixed_sites() if mixed else plan
@@ -88,6 +95,7 @@ def prepare_directory(
     chunks_per_block: int = 2,
     round_seconds: float = 1,
     int8: bool = False,
+    ternary: bool = False,
     mixed: Mixed = False,
 ) -> None:
     """Write federation.toml and model.safetensors, the inputs of `blockfed init`."""
@@ -96,7 +104,7 @@ def prepare_directory(
         replica_count=replicas,
         chunk_bytes=chunk_bytes,
         chunk_count=chunks_per_block,
-        encodings=INT8_ENCODINGS if int8 else EncodingConfig(),
+        encodings=_select_encodings(int8, ternary),
     )
     plan = Plan(seed=seed, probe=probe, round_seconds=round_seconds)
     RunDirectory(directory).write_plan(plan.add_mixed_sites() if mixed else plan)

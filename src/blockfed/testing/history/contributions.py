@@ -7,12 +7,17 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import pairwise
 
+import numpy as np
+
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
 from blockfed.testing.history.masking import fit_staleness, may_withhold_sum
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE, Probe, SlotContent
 from blockfed.testing.history.site_work import MAX_COUNT_RATIO, MIN_MEDIAN_COUNT
+from blockfed.testing.history.ternary import Residual
+
+Residuals = dict[tuple[str, int], Residual]  # by block and chunk index
 
 
 @dataclass
@@ -39,28 +44,41 @@ class Contributions:
 
 def decode_contributions(probe: Probe, history: History) -> Contributions:
     contributions = Contributions()
+    residuals: Residuals = defaultdict(Residual)
     for number in range(1, history.latest_number + 1):
         if number in history.rollbacks:
             contributions.advanced_blocks[number] = set()
+            residuals.clear()
         elif history.has_patterns(number - 1) and history.has_patterns(number):
             old, new = history.get_digests(number - 1), history.get_digests(number)
             blocks = [block for block in old if old[block] != new[block]]
             contributions.advanced_blocks[number] = set(blocks)
             for block in blocks:
                 contributions.violations += _decode_block(
-                    probe, history, number, block, contributions
+                    probe, history, number, block, contributions, residuals
                 )
     return contributions
 
 
 def _decode_block(
-    probe: Probe, history: History, number: int, block: str, contributions: Contributions
+    probe: Probe,
+    history: History,
+    number: int,
+    block: str,
+    contributions: Contributions,
+    residuals: Residuals,
 ) -> Iterator[Violation]:
     old, new = history.versions[number - 1][block], history.versions[number][block]
     chunks, tolerance, quanta = probe.decode_block(block, old, new)
     location = f"version {number}, block {block}"
     if new.spread > old.spread + tolerance + max(quanta):
         yield Violation("P6", f"{location}: parts of one chunk differ by {new.spread:.3g}")
+    if probe.encodings.download == "ternary":
+        slots, wrong_indexes = _decode_ternary(probe, history, number, block, chunks[-1], residuals)
+        chunks[:-1] = [slots] * probe.chunk_count
+        if wrong_indexes:
+            detail = f"the steps of chunks {wrong_indexes} do not encode the mean plus the residual"
+            yield Violation("P10", f"{location}: {detail}")
 
     chunk_indexes = defaultdict(list)
     for index, slots in enumerate(chunks):
@@ -88,6 +106,44 @@ def _decode_block(
         yield Violation("P4", f"{location}: advanced with {count} contributors, K={minimum}")
     if are_parameters_held and trainer_count >= minimum:
         yield Violation("P4", f"{location}: holds parameters with {trainer_count} contributors")
+
+
+def _decode_ternary(
+    probe: Probe,
+    history: History,
+    number: int,
+    block: str,
+    buffer_slots: list[SlotContent],
+    residuals: Residuals,
+) -> tuple[list[SlotContent], list[int]]:
+    """Return the slots of the parameters' mean, and the chunks whose step does not follow from it.
+
+    A ternary step does not show its updates, so they come from the block's buffer, which is exact.
+    """
+    steps, tolerance = probe.compute_steps(
+        *(history.versions[n][block] for n in (number - 1, number))
+    )
+    weighted_sum, slots = np.zeros_like(steps), []
+    for slot in buffer_slots:
+        update = (
+            None
+            if slot.sequence is None
+            else history.updates.get(UpdateKey(slot.site, slot.sequence))
+        )
+        if update and block not in update.buffer_only_blocks:
+            weighted_sum += slot.weight * probe.create_patterns(block, slot.site, update.sequence)
+            slots.append(slot)
+    if not steps[:-1].any():
+        return [], []
+    total_weight, wrong_indexes = sum(slot.weight for slot in slots) or 1, []
+    for index, step in enumerate(steps[:-1]):
+        residual = residuals[block, index]
+        mean, mean_tolerance = weighted_sum[index] / total_weight, tolerance / total_weight
+        expected, step_tolerance = residual.add_round(mean, mean_tolerance, step)
+        is_lossless = np.all(np.abs(residual.values) <= residual.tolerance)
+        if not (is_lossless or np.all(np.abs(step - expected) <= step_tolerance + tolerance)):
+            wrong_indexes.append(index)
+    return [slot._replace(weight=slot.weight / total_weight) for slot in slots], wrong_indexes
 
 
 def _check_chunk(

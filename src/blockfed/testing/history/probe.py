@@ -73,6 +73,7 @@ class Probe(Record):
     max_staleness: int = 3
     appended_blocks: tuple[str, ...] = ()  # version 0 lacks them, and each extension adds one
     # Every upload encoding represents the updates exactly. `download` is the run's least exact one.
+    # If that is ternary, any other must be lossless.
     encodings: EncodingConfig = EncodingConfig()
 
     @model_validator(mode="after")
@@ -219,10 +220,10 @@ class Probe(Record):
             observations[block] = observation
         return observations
 
-    def decode_block(
-        self, block: str, old: BlockObservation, new: BlockObservation
-    ) -> tuple[list[list[SlotContent]], float, list[float]]:
-        """Return each chunk's nonzero slots, the rounding tolerance, and each chunk's quantum."""
+    def compute_steps(
+        self, old: BlockObservation, new: BlockObservation
+    ) -> tuple[NDArray[np.float64], float]:
+        """Return one row per chunk as in `create_patterns`, and the rounding tolerance."""
         old_patterns, new_patterns = (
             np.frombuffer(observation.patterns or b"", np.float32).reshape(-1, self.pattern_size)
             for observation in (old, new)
@@ -231,8 +232,15 @@ class Probe(Record):
         tolerance += RING_TOLERANCE * self.is_masked
         steps = new_patterns.astype(np.float64)
         steps[:-1] -= old_patterns[:-1]  # the buffer is a mean of values, not of deltas
+        return steps, tolerance
+
+    def decode_block(
+        self, block: str, old: BlockObservation, new: BlockObservation
+    ) -> tuple[list[list[SlotContent]], float, list[float]]:
+        """Return each chunk's nonzero slots, the rounding tolerance, and each chunk's quantum."""
+        steps, tolerance = self.compute_steps(old, new)
         quanta = [0.0] * len(steps)  # a buffer is never quantized
-        if not (download := Encoding(self.encodings.download)).is_exact:
+        if (download := Encoding(self.encodings.download)) in (Encoding.INT8, Encoding.INT4):
             # Near a tie, equal weights round one quantum apart. Half of one is invisible.
             quanta[:-1] = (np.abs(steps[:-1]).max(axis=1) / download.max_element).tolist()
         chunks = [

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import numpy as np
+from numpy.typing import NDArray
 
 from blockfed.model.config import EncodingConfig
 from blockfed.testing.history.events import Fetch
@@ -23,11 +24,9 @@ def check_steps(probe: Probe, history: History) -> Iterator[Violation]:
     for number, content in unheld_contents.items():
         if number in history.rollbacks or not (old_content := unheld_contents.get(number - 1)):
             continue
-        changes = probe.decode_steps(content) - probe.decode_steps(old_content)
+        changes = _subtract_steps(probe, content, old_content)
         # An update may consist of held progress alone, which the unheld block does not show.
-        is_changed = probe.decode_steps(contents[number]) != probe.decode_steps(
-            contents[number - 1]
-        )
+        is_changed = _subtract_steps(probe, contents[number], contents[number - 1]) != 0
         count, is_held = (changes.any(axis=1) | is_changed.any(axis=1)).sum(), not is_changed.any()
         if is_held != (count < probe.min_contributors):
             verb = "holds" if is_held else "advances"
@@ -38,6 +37,12 @@ def check_steps(probe: Probe, history: History) -> Iterator[Violation]:
             if not is_held and (indexes := np.flatnonzero(row).tolist()):
                 detail = f"version {number} advances {STEP_BLOCK} without steps {indexes} of {site}"
                 yield Violation("P6", detail)
+
+
+def _subtract_steps(probe: Probe, content: bytes, old_content: bytes) -> NDArray[np.float32]:
+    """Return the changes, without the residual that ternary steps add to earlier training steps."""
+    new, old = probe.decode_steps(content), probe.decode_steps(old_content)
+    return np.where(old == 0, new, 0) if probe.encodings.download == "ternary" else new - old
 
 
 def _get_tolerance(probe: Probe) -> float:

@@ -15,7 +15,7 @@ from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.server.coordinator import records as keys
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
-from blockfed.server.coordinator.rules.encodings import validate_encodings
+from blockfed.server.coordinator.rules.encodings import validate_encodings, validate_ternary
 from blockfed.server.coordinator.rules.optimizer_resets import RESET_ARGUMENT
 from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.observations import CLUSTER_SHARD_KEY
@@ -75,7 +75,9 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         action.arguments.update(build_action(peer, action.command, values=values).arguments)
         old, state = state.settings, apply_change(context.layout, state, values)
         new = state.settings
-        if new.encodings != old.encodings:
+        if new.encodings and new.encodings != old.encodings:
+            is_masked = context.federation.secure_aggregation is not None
+            validate_ternary(new.encodings, state.feature_level, is_masked)
             workers = (member.info for member in context.group.pool.list_responsive_members())
             validate_encodings(context.layout, state, workers)
         if unknown := sorted(new.modalities.keys() - known_modalities):

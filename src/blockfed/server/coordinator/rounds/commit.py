@@ -79,7 +79,7 @@ def list_rollback_sources(context: LeaderContext, number: int) -> list[int]:
 async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
     """Return a candidate with the content of version `number`. Revisions never repeat.
 
-    A block that was appended later returns to its initial values.
+    A block that was appended later returns to its initial values. No residual remains.
     """
     parent = context.state_store.round.parent
     # A commit since the operator's request may have ended the version's retention.
@@ -88,10 +88,10 @@ async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
         restored_entries |= (await context.state_store.history.read_version(source)).manifest.blocks
     entries = dict(parent.manifest.blocks)
     for name, restored in restored_entries.items():
-        if restored.chunks != entries[name].chunks:
-            entries[name] = restored.replace(
-                revision=compute_revision(entries[name], restored.chunks)
-            )
+        chunks = tuple(chunk.replace(residual_digest=None) for chunk in restored.chunks)
+        if chunks != entries[name].chunks:
+            revision = compute_revision(entries[name], chunks)
+            entries[name] = restored.replace(chunks=chunks, revision=revision)
     return await build_version_without_updates(context, entries, context.layout, number)
 
 

@@ -44,6 +44,21 @@ def replace_encodings(
     )
 
 
+def validate_ternary(encodings: EncodingSettings, feature_level: int, is_masked: bool) -> None:
+    """Raise if `encodings` has ternary where the federation cannot use it."""
+    if feature_level < 4 and Encoding.TERNARY in (*encodings.upload, encodings.step_encoding):
+        detail = (
+            f"the encoding ternary needs feature level 4, but the level is {feature_level}; "
+            "upgrade every replica and worker first"
+        )
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    try:
+        if is_masked:
+            encodings.validate_masking()
+    except ValueError as error:
+        raise RequestError(ErrorCode.BAD_REQUEST, str(error)) from None
+
+
 def validate_encodings(layout: Layout, state: ClusterState, workers: Iterable[WorkerInfo]) -> None:
     """Raise unless each of `workers` can stage an update in the encodings of `state`."""
     largest = state.settings.get_encodings(layout.schema.encodings).upload[0]
