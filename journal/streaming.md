@@ -49,7 +49,31 @@ rounds of three alternating runs, in seconds:
 | int4, f8bb5e4 | 11.3, 11.2, 11.7 | 5.7 | 4.7 | 96 | 128 |
 | int4, d30736d | 7.9, 7.7, 7.8 | 4.2 | 2.9 | 78 | 81 |
 
-**The lossless download gained nothing there.**
+**The targets of 2x and 3x are missed, and the lossless download gained nothing there.** Variants of a85444d on such a machine,
+lossless, rounds 2 and 3 of one run each:
+
+| | Download, s | Server CPU | Site CPU |
+|---|---|---|---|
+| Default, on a contended host | 10.5, 9.9 | 276, 262 | 285, 281 |
+| Receive buffer locked at 2.4 MB, on a contended host | 10.3, 10.1 | | |
+| No work stealing | 9.2, 8.8 | 245, 235 | 264, 254 |
+| One stream for each site | 9.4, 9.0 | 243, 242 | 269, 265 |
+| 14 workers and 18 site processes, not 24 and 24 | 9.3, 9.3 | 233, 223 | 254, 247 |
+
+None beats the 9.0 s above, so neither deep socket queues, false stragglers nor the request count is the limit. The likely
+one is memory: those cores have 512 KiB of L2 cache, and a site passes over each step three times and over its base and result
+three times. That machine was not profiled. The next idea is to receive, hash, decode and checksum in tiles of 128 KiB, which needs
+an incremental decoder, and decodes bytes before their digest is known.
+
+Other workloads, loaded, f8bb5e4 beside the main branch after a85444d. CPU seconds of servers and sites in three rounds:
+
+| | Before | After |
+|---|---|---|
+| 3,000 blocks, 4 sites | 10.5, 11.8, 13.8 | 9.1, 9.0, 9.2 |
+| `tuvara --scale 0.001 --sites 60` | 2.4, 3.1, 2.3 | 1.6, 1.9, 1.6 |
+| `tuvara --scale 0.01 --sites 40 --secure-aggregation` | 4.6, 4.9, 4.3 | 5.6, 5.7, 5.1 |
+
+The masked round uploaded 941 MB instead of 486 MB, which is no effect of the transport. Lossy links were not timed again.
 
 ## What did not help
 

@@ -11,7 +11,7 @@ from functools import cache
 from pathlib import Path
 
 OLDEST_GENERATION = 2
-# Most requests then end before a collection examines them. Full ones are as frequent as by default.
+# Most requests then end before a collection examines them. Full ones keep about their default rate.
 THRESHOLDS = (20_000, 1, 1)
 SAMPLE_SECONDS = 1
 MAX_IDLE_CPU_FRACTION = 0.3
