@@ -1,4 +1,4 @@
-"""Draws the figures of docs/learning.md from the other benchmarks' --output files."""
+"""Draws the figures in docs/images from the other benchmarks' --output files."""
 
 import argparse
 import json
