@@ -1,5 +1,6 @@
 import errno
 import fcntl
+import os
 import random
 import sys
 from unittest import mock
@@ -38,6 +39,16 @@ def test_unreadable_chunk_counts_as_missing_but_is_kept(tmp_path):
     assert store.list_missing_digests([digest]) == []
 
 
+def test_short_read_before_a_bad_sector_deletes_nothing(tmp_path):
+    store, payload = ChunkStore(tmp_path), memoryview(b"chunk")
+    store.write_chunk(digest := compute_digest(payload), payload)
+
+    with mock.patch("os.pread", side_effect=[b"ch", OSError(errno.EIO, "Input/output error")] * 2):
+        assert store.read_chunk(digest) is None
+
+    assert store.read_chunk(digest) == payload
+
+
 def test_verification_reads_the_disk_instead_of_the_page_cache(tmp_path):
     store, payload = ChunkStore(tmp_path), memoryview(b"chunk")
     digest = compute_digest(payload)
@@ -74,7 +85,13 @@ def test_chunk_of_any_size_and_alignment_is_read_back(tmp_path, monkeypatch, siz
             raise OSError(errno.EINVAL, "Invalid argument")
         return control_file(descriptor, command, flags)
 
+    def refuse_direct_open(path, flags, *arguments, open_file=os.open, **options):
+        if flags & DIRECT_FLAG:
+            raise OSError(errno.EINVAL, "Invalid argument")
+        return open_file(path, flags, *arguments, **options)
+
     if not has_direct_io:
+        monkeypatch.setattr(os, "open", refuse_direct_open)
         monkeypatch.setattr(fcntl, "fcntl", refuse_direct_io)
     store.write_chunk(digest, payload)
     store.write_chunk(digest, store.read_chunk(digest, DiskCheck()))  # an aligned buffer

@@ -1,4 +1,4 @@
-"""Reads and writes of whole files that bypass the page cache, for a third of the CPU time.
+"""Reads and writes that bypass the page cache, for a third of the CPU time.
 
 Direct I/O needs aligned memory and sizes, and not every file system has it. The unaligned end of a
 file, and whatever the kernel refuses, passes through the cache. See journal/direct-io.md.
@@ -7,23 +7,31 @@ file, and whatever the kernel refuses, passes through the cache. See journal/dir
 import errno
 import fcntl
 import os
-from collections.abc import Callable, Sequence
 
 import numpy as np
 
 ALIGNMENT_BYTES = 4096
 DIRECT_FLAG: int = getattr(os, "O_DIRECT", 0)
 
-Transfer = Callable[[int, Sequence[memoryview]], int]  # `os.readv` or `os.writev`
 
+def read_directly(path: str, offset: int, size: int) -> memoryview | None:
+    """Return up to `size` bytes in a writable buffer, or None if the file system refuses.
 
-def read_directly(descriptor: int, offset: int, size: int) -> memoryview:
-    """Return `size` bytes from `offset` on, or fewer at the file's end, in a writable buffer."""
+    Each system call costs a switch of threads, so this makes only three.
+    """
     start = offset % ALIGNMENT_BYTES
     end = start + size
-    os.lseek(descriptor, offset - start, os.SEEK_SET)
     buffer = allocate_buffer(end + -end % ALIGNMENT_BYTES)
-    return buffer[start : min(end, _transfer_buffer(os.readv, descriptor, buffer))]
+    try:
+        descriptor = os.open(path, os.O_RDONLY | DIRECT_FLAG)
+        try:
+            return buffer[start : min(end, os.preadv(descriptor, [buffer], offset - start))]
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        if error.errno != errno.EINVAL:
+            raise
+        return None
 
 
 def write_directly(descriptor: int, content: bytes | memoryview) -> None:
@@ -32,24 +40,24 @@ def write_directly(descriptor: int, content: bytes | memoryview) -> None:
     if _get_address(buffer) % ALIGNMENT_BYTES:
         buffer = allocate_buffer(len(buffer))
         np.copyto(np.frombuffer(buffer, np.uint8), np.frombuffer(content, np.uint8))  # no GIL
-    if (size := _transfer_buffer(os.writev, descriptor, buffer)) < len(buffer):
+    if (size := _write_buffer(descriptor, buffer)) < len(buffer):
         raise OSError(errno.EIO, f"wrote {size} of {len(buffer)} bytes")
 
 
-def _transfer_buffer(transfer: Transfer, descriptor: int, buffer: memoryview) -> int:
-    """Return the number of bytes that `transfer` has moved."""
+def _write_buffer(descriptor: int, buffer: memoryview) -> int:
+    """Return the number of bytes written."""
     offset = 0
     if aligned_size := len(buffer) - len(buffer) % ALIGNMENT_BYTES:
         flags = fcntl.fcntl(descriptor, fcntl.F_GETFL)
         try:
             fcntl.fcntl(descriptor, fcntl.F_SETFL, flags | DIRECT_FLAG)
-            offset = transfer(descriptor, [buffer[:aligned_size]])
+            offset = os.write(descriptor, buffer[:aligned_size])
         except OSError as error:
             if error.errno != errno.EINVAL:
                 raise
         finally:
             fcntl.fcntl(descriptor, fcntl.F_SETFL, flags)
-    while offset < len(buffer) and (size := transfer(descriptor, [buffer[offset:]])):
+    while offset < len(buffer) and (size := os.write(descriptor, buffer[offset:])):
         offset += size
     return offset
 

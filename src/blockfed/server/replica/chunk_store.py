@@ -26,6 +26,7 @@ from blockfed.server.replica.packs import (
     decode_index,
     encode_pack,
     read_index,
+    read_range,
 )
 from blockfed.storage.direct_io import read_directly
 from blockfed.storage.files import (
@@ -264,20 +265,22 @@ class ChunkStore:
     def _read_extent(self, extent: Extent, check: DiskCheck | None) -> memoryview | None:
         """Return the bytes of `extent`, unverified."""
         _, file_name, offset, size, _ = extent
+        path = self._get_path(file_name)
         try:
-            descriptor = os.open(self._get_path(file_name), os.O_RDONLY)
+            if size is None:
+                with open(path, "rb", 0) as file:
+                    size = file.seek(0, os.SEEK_END)
+                    if check:  # some file systems serve even a direct read from the cache
+                        drop_cached_pages(file.fileno())
+            elif check and not self._check_pack(file_name, check):
+                return None
+            if check and size >= MIN_DIRECT_READ_BYTES:
+                content = read_directly(path, offset, size)
+                if content is not None and len(content) == size:
+                    return content
+            descriptor = os.open(path, os.O_RDONLY)
             try:
-                if check and file_name not in check.checked_packs:
-                    drop_cached_pages(descriptor)
-                    if size is not None:
-                        if read_index(descriptor) is None:  # a restart would lose every extent
-                            self._remove_corrupt_file(file_name)
-                            return None
-                        check.checked_packs.add(file_name)
-                size = os.fstat(descriptor).st_size if size is None else size
-                if check and size >= MIN_DIRECT_READ_BYTES:
-                    return read_directly(descriptor, offset, size)
-                return memoryview(os.pread(descriptor, size, offset))
+                return memoryview(read_range(descriptor, offset, size))
             finally:
                 os.close(descriptor)
         except FileNotFoundError:
@@ -285,6 +288,17 @@ class ChunkStore:
         except OSError as error:
             self._mark_unreadable(extent, str(error))
         return None
+
+    def _check_pack(self, file_name: str, check: DiskCheck) -> bool:
+        """Return whether the disk has the pack's index, without which a restart loses the pack."""
+        if file_name not in check.checked_packs:
+            with open(self._get_path(file_name), "rb", 0) as file:
+                drop_cached_pages(file.fileno())
+                if read_index(file.fileno()) is None:
+                    self._remove_corrupt_file(file_name)
+                    return False
+            check.checked_packs.add(file_name)
+        return True
 
     def _load_packs(self) -> None:
         for name in sorted(self._unloaded_packs):

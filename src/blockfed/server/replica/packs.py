@@ -65,6 +65,16 @@ def encode_pack(file_name: str, items: Sequence[PackItem]) -> tuple[memoryview, 
     return buffer, extents
 
 
+def read_range(descriptor: int, offset: int, size: int) -> bytes:
+    """A short read may precede an I/O error, which must not pass for corruption."""
+    content = b""
+    while len(content) < size and (
+        part := os.pread(descriptor, size - len(content), offset + len(content))
+    ):
+        content += part
+    return content
+
+
 def read_index(descriptor: int) -> bytes | None:
     """Return the index of an open pack, or None if it is corrupt."""
     if len(header := os.pread(descriptor, _HEADER.size, 0)) < _HEADER.size:
@@ -73,7 +83,7 @@ def read_index(descriptor: int) -> bytes | None:
     size = entry_count * _INDEX_ENTRY.size
     if size > os.fstat(descriptor).st_size - _HEADER.size:
         return None
-    index = os.pread(descriptor, size, _HEADER.size)
+    index = read_range(descriptor, _HEADER.size, size)
     return index if compute_digest(index) == digest.hex() else None
 
 
