@@ -25,6 +25,9 @@ but a large frame that fills one HTTP chunk goes to the ordinary parser. Complet
 | That callback in C | Not built. The poller and the callback are about 4% of the worker's samples, and it would be a parser of untrusted input. |
 | A staging arena | Not built. Without threads there is one heap, which is already resident and on huge pages: allocation is 1-2% of the samples. |
 
+**A whole round does not show this gain.** On an idle machine of family 25, the upload of `tuvara --scale 0.2` took 9.2 s at d30736d, without runs,
+and 8.7-10.6 s in five single runs of different settings at a85444d. The expected gain is about 3% of that phase's CPU time, which is below this spread.
+
 A run takes only free staging memory. The first version did not, and 400 streams that wait for a slow disk could have held 4 GB.
 
 ## Batches of small uploads
