@@ -68,9 +68,12 @@ Medians of the last rounds of each run; old, then new.
 |---|---|---|---|
 | 100M, int4, one run | 1.38; 0.79 | 1.93; 0.99 | 1.13; 0.28 |
 | 400M, int4, one run, at loads of 65 and 112 | 4.70; 3.95 | 6.91; 4.75 | 1.13; 0.28 |
+| 1B, int4, 8 workers, new only, the first two rounds at a load of 160 | 6.6, 8.3 | 7.9, 8.6 | 0.28 |
 | 100M, int4 with Nesterov, one run at a load of 200 | 5.81; 3.79 | 3.21; 2.27 | 2.14; 1.28 |
 | 3,000 blocks of 256 values, lossless | 4.40, 3.62, 3.82; 1.83, 1.78, 3.79 | 2.51, 2.80, 2.68; 1.08, 0.85, 1.37 | 5.0; 1.7 |
 | The same with int4 | 8.74, 10.0, 13.7; 4.91, 5.93, 7.08 | 7.69, 6.44, 7.44; 3.39, 3.52, 3.28 | 13.0; 2.1 |
+
+A longer comparison at 1B exceeded its time limit with both releases, so no ratio exists for that size.
 
 A profile of the replica with int4 then had 26% in switches of threads, 34% in Python, 7% in BLAKE3 and 4% in the fold. Each system call
 releases the GIL, and reading a step took seven or eight. With three, one pair of runs gave 0.94 CPU seconds instead of 1.07.
