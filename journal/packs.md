@@ -73,7 +73,14 @@ Medians of the last rounds of each run; old, then new.
 | 3,000 blocks of 256 values, lossless | 4.40, 3.62, 3.82; 1.83, 1.78, 3.79 | 2.51, 2.80, 2.68; 1.08, 0.85, 1.37 | 5.0; 1.7 |
 | The same with int4 | 8.74, 10.0, 13.7; 4.91, 5.93, 7.08 | 7.69, 6.44, 7.44; 3.39, 3.52, 3.28 | 13.0; 2.1 |
 
-A longer comparison at 1B exceeded its time limit with both releases, so no ratio exists for that size.
+A separate machine with 32 cores ran 1B parameters with int4 three times, alternately. Commit seconds of versions 1-4; * marks a contended run:
+
+| | Run 1 | Run 2 | Run 3 | Median | Written, M |
+|---|---|---|---|---|---|
+| Old | 9.1, 7.7, 9.3, 7.5 | 9.8, 7.6, 7.6, 7.3 | 12.6, 13.6, 10.3, 12.0* | 9.2 | 1.134 |
+| 66aa415 | 4.2, 4.3, 4.6, 4.9 | 4.8, 5.9, 6.5, 7.2* | 3.7, 5.6, 6.5, 5.3* | 5.1 | 0.276 |
+
+That is 1.8 times as fast, before the chains have their full length. The workers held 4.3-4.8 M in both.
 
 A profile of the replica with int4 then had 26% in switches of threads, 34% in Python, 7% in BLAKE3 and 4% in the fold. Each system call
 releases the GIL, and reading a step took seven or eight. With three, one pair of runs gave 0.94 CPU seconds instead of 1.07.
