@@ -43,6 +43,20 @@ update for each progress report. Waiting slow uploads and persisted updates are 
 **These runs cannot rank the changes:** other load moves the same code by a factor of five. A longer round has more polls and more of
 the leader's fixed cost, and timeouts add handshakes. A run with 9,000 sites was stopped when etcd lost its quorum under that load.
 
+**All three targets are missed.** Later runs, of which the first two rows alternated:
+
+| Code | Machine | Sites | ms for each site: round 1 | Later rounds | p99 of later rounds, s |
+|---|---|---|---|---|---|
+| 0608afd, before these changes | Shared, load 15-170 | 1,000 | 10.5, 11.2, 14.5 | 5.1-7.2 | 7.0-13.6 |
+| 569ad80, with other changes too | The same | 1,000 | 8.5, 10.9, 11.7 | 3.4-5.8 | 5.6-16.3 |
+| 569ad80 | The same | 9,000 | 12.6 | 8.4, 7.7 | 108, 110 |
+| Release 0.3.1, the one of three runs that succeeded | Dedicated, 32 cores | 3,000 | 12.5 | 6.1 | 20.9 |
+| 66aa415; the last two runs were contended | The same | 3,000 | 6.5, 8.6, 9.2 | 2.8, 4.3, 4.1 | 8.7, 13.6, 10.8 |
+| 66aa415 | The same | 1,000 | 9.1 | 4.0 | 4.6 |
+
+On the dedicated machine, 9,000 sites did not finish within the 190 s that remained, and a site had no answer for 68 s. The likely cause is
+the limit of 20,000 open files: each site holds two connections, and in the completed run the leader refused connections at that limit.
+
 The remaining profile is flat. A site makes about 4.1 requests in a round, and needs 0.13 etcd writes for confirmations.
 Serving connections takes 55%, of which the handlers are 19%; batches and the commit take 8%. A large further gain needs fewer
 requests at the leader, such as followers that answer the polls.
