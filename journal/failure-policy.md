@@ -1,0 +1,92 @@
+# One policy for silent workers, and a leader that survives its own load
+
+## The problem
+
+With rounds of 2 s on a loaded machine, the longest gap between versions was 10 s for a paused worker, 7 s for a paused
+leader and 15 s for both. The timeouts ran one after another: 3 s for the leader, 6 s for the worker from the start of the
+new term, and up to 4 s until a stalled site asked again. A worker that paused repeatedly for 4-5.5 s was suspended after
+22 and 34 s, because each command counted for at most 3 s. A leader with a fifth of a core lost three terms in a row.
+
+## Silent workers
+
+A shorter `worker_timeout_seconds` was not an option: a worker that is wrongly lost can void a round. So there are two
+thresholds with different costs. `judge_workers` in `rules/failure_policy.py` decides from all detectors' evidence.
+
+| Verdict | After | Cost if it is wrong |
+|---|---|---|
+| Suspect | Half of the timeout | Its staged chunks are sent again, twice. No accumulator or persisted chunk is given up. |
+| Lost | The timeout, as before | A void, if it held the last copy |
+
+Three rules keep load from looking like a fault.
+
+- The request must be three times slower than any recent answer of that worker. One false suspicion therefore prevents
+  the next ones, for about ten minutes. The price: a worker that pauses and then dies takes the whole timeout.
+- No other machine may be overdue.
+- Silence is counted in the leader's own checks, not in elapsed time, so a blocked leader accuses nobody.
+
+A pause that ends counts in full toward the 8 s, unless another machine was recently half as slow.
+
+Followers needed no new message. Workers without a leader already register with every replica, so a new leader knows
+which one has been missing, and needs only 0.5 s of its own evidence.
+
+## What was left after the detection
+
+In the deterministic simulation, with each fault at seven steps of a round:
+
+| Change | Leader and worker paused: the two worst steps, seconds added |
+|---|---|
+| Suspects, the follower's knowledge, and a delayed reply to a stalled site | 7.8, 7.5 |
+| That delay also before a term's first assignment, and finer samples of an upload's progress | 8.0, 7.5 |
+| Finer samples of a fetch's progress | Below 7 at every step |
+
+The second row was a wrong guess about the cause. The trace showed a site that got the old routing 0.5 s before the new assignment,
+read its other chunks at once, and so seemed to make progress for one whole interval of 2 s. It asked again after 4 s.
+
+Polling faster was not tried, because a site on a slow link looks stalled all the time. The leader instead holds a stall check
+for up to 2 s while a worker is overdue. That works for sites of 0.3.1 too.
+
+## The leader's renewal
+
+| Option | Result |
+|---|---|
+| A heartbeat under a second key, from a thread | Followers of 0.3.1 ignore it. The leader's own requests to etcd still time out on its busy loop, which ends the term. Not built. |
+| A longer leader timeout | Every real failover takes longer. |
+| **etcd's client and the fenced writes on their own thread** | The same key and fence. The thread renews while the loop is late, for up to three timeouts. |
+
+A loop that is stuck for ever is now replaced after 12 s instead of 3 s. A paused or lost machine still takes 3 s.
+A single call that holds the interpreter's lock blocks the thread too.
+
+## Results on real processes
+
+`benchmarks/fault_machine_loss.py`, eight times for each fault, with f8bb5e4 and 569ad80 running at the same time.
+Other work raised the load average of the 32 cores from 6 to 170 meanwhile, and healthy rounds took 3.0-9.1 s.
+So a difference below about 3 s is noise. Both releases counted all 1,728 updates. These are the seconds added:
+
+| Lost node | 0.3.1, median | Maximum | Now, median | Maximum |
+|---|---|---|---|---|
+| Worker, killed | 0.1 | 1.8 | -0.3 | 3.0 |
+| Worker, paused (silent, like a power loss) | 7.4 | 11.0 | 4.8 | 7.2 |
+| Worker, partitioned | 7.3 | 10.6 | 3.5 | 7.0 |
+| Leader, killed | 5.1 | 11.4 | 4.0 | 5.6 |
+| Leader, paused | 3.9 | 6.7 | 4.1 | 14.6 |
+| Leader, partitioned | 3.0 | 5.8 | 5.5 | 7.2 |
+| Follower, paused | 0.0 | 4.7 | 0.9 | 7.7 |
+| Leader and a worker, paused | 10.4 | 12.6 | 6.9 | 12.8 |
+
+The targets are 5 s, and 7 s for the last row. Every median but the partitioned leader's meets them, and most maxima do not.
+The 14.6 s of one paused leader is unexplained. An earlier series of six, with healthy rounds of 8-29 s, also had the partitioned
+leader slower than in 0.3.1 (5.1 against 2.2 s), so that may be real. It needs an idle machine.
+
+With `--overload-minutes`, the cluster and six busy processes shared two cores, beside that other work. 71 rounds in 32 minutes
+had no suspicion, suspension, lost worker or failover. The run was stopped before its hour and its history check, and 0.3.1 was not run.
+No fault was measured at full size.
+
+## Known issues that this does not remove
+
+| Issue | Why it stays |
+|---|---|
+| A machine that waits for its slow backup is suspended | A fold's reply does not say how long it waited for the backup. |
+| Two sites suspend a healthy idle worker | No server can observe the sites' path. |
+| All workers crash in each upload | Every verdict is relative: the last workers serve. |
+| `close()` waits for a copy over a broken link; a fetch among many sites waits for a machine that only it cannot reach | Those workers answer the leader. |
+| A sealed round's wait restarts; an update waits for a lost one; keys of a retired authority; a restarted majority; a divergent member | They do not concern the detection of workers. |
