@@ -209,10 +209,7 @@ def test_invalid_policy_names_the_file_and_the_cause(tmp_path, text, message):
         read_policy(tmp_path)
 
 
-@pytest.mark.parametrize(
-    "path", ["README.md", "docs/hospital.md", "docs/privacy.md", "docs/threat-model.md"]
-)
-def test_documents_state_what_leaves_in_the_words_of_the_command(path):
-    text = (Path(__file__).parents[2] / path).read_text().replace("**", "")
+def test_manual_states_what_leaves_in_the_words_of_the_command():
+    text = (Path(__file__).parents[2] / "docs/privacy-officer.md").read_text().replace("**", "")
 
     assert EGRESS_STATEMENT in " ".join(text.split())

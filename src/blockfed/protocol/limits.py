@@ -1,4 +1,4 @@
-"""The limits on each site's requests, in each server process. docs/threat-model.md lists them."""
+"""The limits on each site's requests, in each server process. See docs/threat-model.md."""
 
 from collections.abc import Hashable
 

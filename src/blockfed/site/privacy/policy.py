@@ -39,7 +39,7 @@ ALLOWED_STALENESS = 12
 
 TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget"]
 
-# The documents repeat this text verbatim.
+# docs/privacy-officer.md repeats this text verbatim.
 EGRESS_STATEMENT = (
     "What leaves a hospital: for each shared block that it trained, the change of the parameters "
     "and the values of the buffers; its counts of examples and steps; the metrics that it "
