@@ -82,6 +82,29 @@ def test_native_results_equal_numpy_bit_for_bit(native, monkeypatch, encoding, s
     assert actual == compute_results()
 
 
+@pytest.mark.parametrize("size", SIZES)
+def test_native_compensation_equals_numpy_bit_for_bit(native, monkeypatch, size):
+    def compute_results():
+        total, compensation = generate_values(size), None
+        for seed in range(1, 8):
+            addend = total * np.float32(0.37) if seed % 2 else generate_values(size, seed)
+            total, compensation = kernels.add_with_compensation(total, addend, compensation)
+            yield total.tobytes(), bytes(compensation)
+
+    actual = list(compute_results())
+    select_numpy(monkeypatch)
+
+    assert actual == list(compute_results())
+
+
+@pytest.mark.parametrize(("addend_size", "compensation_size"), [(7, 16), (8, 14)])
+def test_compensation_refuses_a_buffer_of_another_size(backend, addend_size, compensation_size):
+    parent, addend = np.ones(8, np.float32), np.ones(addend_size, np.float32)
+
+    with pytest.raises(ValueError, match=r"does not hold|broadcast"):
+        kernels.add_with_compensation(parent, addend, memoryview(bytes(compensation_size)))
+
+
 def test_fold_of_mixed_encodings_equals_the_fold_of_their_values(backend):
     parent, *inputs = (np.float32(np.sign(generate_values(1000, seed)) * 7) for seed in range(8))
     encodings = [*PLAINTEXT_ENCODINGS, Encoding.INT8, Encoding.FLOAT32, Encoding.LOSSLESS]

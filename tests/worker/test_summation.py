@@ -1,23 +1,33 @@
 """A shard's accumulators stay within the simulator's tolerance up to 10,000 sites."""
 
 import asyncio
+import functools
+import itertools
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from blockfed.codec.kernels import decode_values, encode_values, fold_payloads
+from blockfed.codec.kernels import decode_values, encode_values, has_fused_norm
+from blockfed.codec.summation import add_terms, sum_and_measure, sum_terms
 from blockfed.model.codec import Encoding
+from blockfed.model.layout import Chunk
+from blockfed.model.schema import TensorKind
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import Fold, FoldMember
 from blockfed.server.coordinator.rules.uploads import MAX_BATCH_UPDATES
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.shard import Shard
+from blockfed.server.worker.staging import Staging
 from blockfed.simulation.reference import FLOAT32_ROUNDOFF, SUM_ROUNDOFF_COUNT
 from tests.deterministic.cluster import create_federation
 from tests.deterministic.config import BASE_PROBE
 
 VALUE_COUNT = 256
+IDENTICAL_VALUES = np.float32(np.random.default_rng(1).uniform(1, 2, 4096))
+IDENTICAL_WEIGHT = 0.3
+IDENTICAL_TERM = encode_values(IDENTICAL_VALUES), IDENTICAL_WEIGHT
+MAX_SUM_ERROR = SUM_ROUNDOFF_COUNT - 2  # the divisor and the quotient are rounded too
 
 
 def build_terms(site_count, encoding=Encoding.FLOAT32):
@@ -80,10 +90,74 @@ def test_sum_of_10000_updates_is_within_the_tolerance(batch_size, encoding, fail
     assert actual.nbytes == 4 * VALUE_COUNT  # the only format that a 0.3.1 backup worker reads
 
 
-def test_sum_of_400_updates_is_sequential():
-    terms = build_terms(400)
+def measure_identical_error(actual, term_count):
+    """Return the largest error of a sum of `IDENTICAL_TERM`, in roundoffs."""
+    expected = IDENTICAL_VALUES.astype(float) * IDENTICAL_WEIGHT * term_count
+    return np.abs(actual / expected - 1).max() / FLOAT32_ROUNDOFF
 
-    assert fold_batches(terms, 25).tobytes() == fold_payloads(None, terms).tobytes()
+
+@pytest.mark.parametrize(
+    "batch_sizes",
+    [
+        pytest.param([1] * 10_000, id="single_arrivals"),
+        pytest.param([25] * 400, id="default_batches"),
+        pytest.param([MAX_BATCH_UPDATES] * 100, id="largest_batches"),
+        pytest.param([2000] * 5, id="above_the_batch_limit"),
+        pytest.param([MAX_BATCH_UPDATES] + [1] * 400, id="single_arrivals_after_a_batch"),
+        pytest.param(range(MAX_BATCH_UPDATES, 0, -1), id="decreasing_batches"),
+    ],
+)
+def test_each_sum_of_identical_terms_is_within_the_tolerance(batch_sizes):
+    total, term_count = None, 0
+    for batch_size in batch_sizes:
+        total = add_terms(total, [IDENTICAL_TERM] * batch_size)
+        term_count += batch_size
+
+        assert measure_identical_error(total.values, term_count) < MAX_SUM_ERROR
+
+
+@pytest.mark.parametrize(
+    ("group_sizes", "predicted_count"),
+    [([], 0), ([], 400), ([], 200), ([400], 0), ([8] * 50, 0), ([200] + [1] * 200, 0)],
+)
+def test_staged_sums_of_identical_terms_are_within_the_tolerance(group_sizes, predicted_count):
+    """`group_sizes` are compacted, and the last `predicted_count` uploads summed by `Prepare`."""
+    chunk = Chunk(0, "block", TensorKind.PARAMETER, "F32", 0, IDENTICAL_VALUES.nbytes, ())
+    payload = encode_values(IDENTICAL_VALUES, Encoding.LOSSLESS)
+    weights, staging = {"block": IDENTICAL_WEIGHT}, Staging(1 << 30, 0, None)
+    members = [FoldMember(upload_id=SequenceId(1, i), weights=weights) for i in range(400)]
+
+    async def read_terms():
+        declaration = SimpleNamespace(example_counts=weights)
+        for member in members:
+            claims = SimpleNamespace(upload_id=member.upload_id, declaration=declaration)
+            upload = staging.open_upload(SimpleNamespace(upload_id=member.upload_id, claims=claims))
+            await staging.add_chunk(upload, chunk, payload, 0, lambda: None)
+        for start, stop in itertools.pairwise(itertools.accumulate(group_sizes, initial=0)):
+            await staging.sum_chunks(SequenceId(2, start), chunk, members[start:stop])
+        await staging.measure_uploads({m.upload_id: 1 for m in members[400 - predicted_count :]})
+        return await staging.read_terms(chunk, members)
+
+    total = add_terms(None, asyncio.run(read_terms()))
+
+    assert measure_identical_error(total.values, len(members)) < MAX_SUM_ERROR
+
+
+@pytest.mark.skipif(not has_fused_norm(Encoding.LOSSLESS), reason="no C extension")
+def test_predicted_sum_equals_the_sum_of_its_terms_unless_one_is_invalid():
+    terms = [(encode_values(IDENTICAL_VALUES + i, Encoding.LOSSLESS), 0.3) for i in range(99)]
+    invalid_term = encode_values(IDENTICAL_VALUES * np.inf, Encoding.LOSSLESS), 1
+
+    values, squared_norms = sum_and_measure(terms)
+
+    assert values.tobytes() == bytes(sum_terms(terms).content)
+    assert sum_and_measure([*terms, invalid_term]) == (None, [*squared_norms, np.inf])
+
+
+def test_400_updates_in_default_batches_need_no_compensation():
+    total = functools.reduce(add_terms, [[IDENTICAL_TERM] * 25] * 16, None)
+
+    assert total.compensation is None
 
 
 def test_masked_sum_of_1000_updates_is_exact():

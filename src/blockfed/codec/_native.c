@@ -323,6 +323,28 @@ MULTIVERSIONED static double add_value_quotients(Float32 *output, const Float32 
     return combine_lanes(&lanes, largest);
 }
 
+INLINE void add_compensated_group(Float32 *restrict output, Bits16 *restrict errors,
+                                  const Float32 *restrict parent, const Float32 *restrict addend,
+                                  Group compensation, int size) {
+    for (int i = 0; i < size; i++) {
+        float corrected = addend[i] + decode_value(BFLOAT16, compensation, i);
+        float sum = parent[i] + corrected, error = parent[i] - sum + corrected;
+        uint32_t bits;
+        memcpy(&bits, &error, sizeof bits);
+        output[i] = sum;
+        errors[i] = (uint16_t)((bits + 0x7FFF + (bits >> 16 & 1)) >> 16);
+    }
+}
+
+MULTIVERSIONED static void add_compensated_values(Float32 *output, Bits16 *errors,
+                                                  const Float32 *parent, const Float32 *addend,
+                                                  const char *compensation, Py_ssize_t value_count) {
+    FOR_EACH_GROUP(value_count,
+                   add_compensated_group(output + start, errors + start, open_floats(parent, start),
+                                         open_floats(addend, start),
+                                         open_group(BFLOAT16, compensation, 0, start), size))
+}
+
 INLINE void add_rounded_group(Bits32 *restrict output, const Float32 *restrict values, float factor,
                               Lanes *restrict lanes, int size) {
     const int32_t max_bits = get_magnitude_bits(0x1p30f), integer_bits = get_magnitude_bits(0x1p23f);
@@ -455,6 +477,29 @@ static PyObject *add_quotients(PyObject *module, PyObject *arguments) {
     return is_valid ? Py_BuildValue("dd", sum, (double)largest) : NULL;
 }
 
+static PyObject *add_with_compensation(PyObject *module, PyObject *arguments) {
+    Py_buffer output, errors, parent, addend, compensation;
+    if (!PyArg_ParseTuple(arguments, "w*w*y*y*y*", &output, &errors, &parent, &addend, &compensation))
+        return NULL;
+    Py_ssize_t value_count = output.len / 4;
+    int is_valid =
+        check_size(&output, FLOAT32, value_count) && check_size(&errors, BFLOAT16, value_count) &&
+        check_size(&parent, FLOAT32, value_count) && check_size(&addend, FLOAT32, value_count) &&
+        check_size(&compensation, BFLOAT16, value_count);
+    if (is_valid) {
+        Py_BEGIN_ALLOW_THREADS
+        add_compensated_values(output.buf, errors.buf, parent.buf, addend.buf, compensation.buf,
+                               value_count);
+        Py_END_ALLOW_THREADS
+    }
+    PyBuffer_Release(&compensation);
+    PyBuffer_Release(&addend);
+    PyBuffer_Release(&parent);
+    PyBuffer_Release(&errors);
+    PyBuffer_Release(&output);
+    return is_valid ? Py_NewRef(Py_None) : NULL;
+}
+
 static PyObject *add_rounded_products(PyObject *module, PyObject *arguments) {
     Py_buffer output, values;
     float factor, largest = 0;
@@ -478,6 +523,7 @@ static PyMethodDef methods[] = {
     {"compute_squared_norm", compute_squared_norm, METH_VARARGS, NULL},
     {"quantize", quantize, METH_VARARGS, NULL},
     {"add_quotients", add_quotients, METH_VARARGS, NULL},
+    {"add_with_compensation", add_with_compensation, METH_VARARGS, NULL},
     {"add_rounded_products", add_rounded_products, METH_VARARGS, NULL},
     {NULL},
 };

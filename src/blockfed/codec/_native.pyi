@@ -22,6 +22,14 @@ def add_quotients(
     factor: float,
     /,
 ) -> tuple[float, float]: ...
+def add_with_compensation(
+    output: NDArray[np.float32],
+    errors: NDArray[np.uint16],
+    parent: NDArray[np.float32],
+    addend: NDArray[np.float32],
+    compensation: memoryview,
+    /,
+) -> None: ...
 def add_rounded_products(
     output: NDArray[np.uint32], values: NDArray[np.float32], factor: float, /
 ) -> tuple[float, float]: ...

@@ -286,6 +286,17 @@ def add_quotients(
     return AppliedStep(output, None, squared_norm, largest)
 
 
+def add_with_compensation(
+    parent: Values, addend: Values, compensation: memoryview | None
+) -> tuple[Values, memoryview]:
+    """Return one step of Kahan summation: the sum, and the next `compensation`, as bfloat16."""
+    output, errors = np.empty_like(parent), np.empty(len(parent), np.uint16)
+    _backend.add_with_compensation(
+        output, errors, parent, addend, compensation or np.zeros_like(errors).data
+    )
+    return output, errors.data
+
+
 def add_rounded_products(
     output: NDArray[np.uint32], values: Values, factor: float
 ) -> tuple[float, float]:

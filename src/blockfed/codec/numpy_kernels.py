@@ -65,6 +65,24 @@ def add_quotients(
 
 
 @np.errstate(all="ignore")
+def add_with_compensation(
+    output: Values,
+    errors: NDArray[np.uint16],
+    parent: Values,
+    addend: Values,
+    compensation: memoryview,
+) -> None:
+    """Set `output` to `parent + (addend + compensation)`, and `errors` to its rounding error.
+
+    `compensation` and `errors` are bfloat16, rounded to nearest with ties to even.
+    """
+    corrected = addend + _decode_bfloat16(compensation, len(output))
+    output[:] = parent + corrected
+    bits = (parent - output + corrected).view(np.uint32)
+    errors[:] = (bits + 0x7FFF + (bits >> 16 & 1)) >> 16
+
+
+@np.errstate(all="ignore")
 def add_rounded_products(
     output: NDArray[np.uint32], values: Values, factor: float
 ) -> tuple[float, float]:

@@ -6,8 +6,8 @@ from contextlib import contextmanager
 
 import numpy as np
 
-from blockfed.codec.kernels import encode_values, fold_payloads, view_bytes, view_values
-from blockfed.codec.summation import WeightedSum, add_terms
+from blockfed.codec.kernels import encode_values, view_bytes, view_values
+from blockfed.codec.summation import WeightedSum, add_terms, sum_terms
 from blockfed.concurrency import run_all
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
@@ -99,7 +99,7 @@ class Shard:
             chunk = self._layout.chunks[index]
             delegate_id = None if index in self.chunks else command.worker_id
             if members := _select_members(chunk, command.members, delegate_id):
-                await staging.sum_chunks(command.group_id, chunk, members, self._sum_encoding)
+                await staging.sum_chunks(command.group_id, chunk, members)
                 await asyncio.sleep(0)
         upload_ids = {member.upload_id for member in command.members}
         staging.remove_speculative_sums(upload_ids.__contains__)
@@ -112,7 +112,7 @@ class Shard:
             terms = await staging.read_terms(
                 chunk, _select_members(chunk, request.members, request.worker_id)
             )
-            yield Frame(index, view_bytes(fold_payloads(None, terms)))
+            yield Frame(index, sum_terms(terms).content)
             await asyncio.sleep(0)
 
     async def _read_partial_sums(self, command: Fold, delegate: WorkerInfo) -> dict[int, Payload]:

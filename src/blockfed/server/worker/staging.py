@@ -11,13 +11,8 @@ from functools import partial
 from pathlib import Path
 
 from blockfed.aggregation.value_range import describe_buffer_fault, describe_norm_fault
-from blockfed.codec.kernels import (
-    compute_payload_squared_norm,
-    encode_values,
-    fold_and_measure,
-    fold_payloads,
-    has_fused_norm,
-)
+from blockfed.codec.kernels import compute_payload_squared_norm, encode_values, has_fused_norm
+from blockfed.codec.summation import sum_and_measure, sum_terms
 from blockfed.model.checksum import add_checksums, compute_chunk_checksum
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk
@@ -167,7 +162,7 @@ def _measure_chunks(
         weights[claims.upload_id] = weight
         chunks.append(staged)
         terms.append((staged.payload, weight))
-    values, squared_norms = fold_and_measure(terms) if terms else (None, [])
+    values, squared_norms = sum_and_measure(terms) if terms else (None, [])
     for staged, squared_norm in zip(chunks, squared_norms, strict=True):
         staged.squared_norm = squared_norm
     return None if values is None else StagedSum(weights, encode_values(values))
@@ -251,7 +246,10 @@ class Staging:
     async def read_terms(
         self, chunk: Chunk, members: Sequence[FoldMember]
     ) -> list[tuple[Payload, float]]:
-        """Return payloads and weights whose sum is the members' weighted sum of `chunk`."""
+        """Return payloads and weights whose sum is the members' weighted sum of `chunk`.
+
+        Sums of more members come later, because each addition after them has a larger error.
+        """
         terms: list[tuple[Payload, float]] = []
         own_weights: dict[SequenceId, float] = {}
         weights_by_sum: dict[StagedSum, dict[SequenceId, float]] = defaultdict(dict)
@@ -261,13 +259,13 @@ class Staging:
             weights = weights_by_sum[weighted_sum] if weighted_sum else own_weights
             weights[member.upload_id] = member.weights[chunk.block]
         if speculative_sum := self._speculative_sums.take_sum(chunk.index, own_weights):
-            terms.append((speculative_sum.payload, 1))
+            weights_by_sum[speculative_sum] = speculative_sum.weights
             own_weights = {i: w for i, w in own_weights.items() if i not in speculative_sum.weights}
         for upload_id, weight in own_weights.items():
             staged = chunks[upload_id]
             payload = staged.payload or await self._read_spilled_payload(upload_id, staged)
             terms.append((payload, weight))
-        for weighted_sum, weights in weights_by_sum.items():
+        for weighted_sum, weights in sorted(weights_by_sum.items(), key=lambda item: len(item[1])):
             if weighted_sum.weights != weights:
                 detail = f"the staged sum of chunk {chunk.index} has other members or weights"
                 raise RequestError(ErrorCode.MISSING_STATE, detail)
@@ -275,7 +273,7 @@ class Staging:
         return terms
 
     async def sum_chunks(
-        self, group_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember], encoding: Encoding
+        self, group_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember]
     ) -> None:
         """Replace the members' payloads of `chunk` with one sum. Their checksums and norms stay.
 
@@ -287,10 +285,7 @@ class Staging:
         if not terms or originals != {i: self._get_chunk(i, chunk) for i in originals}:
             return  # another attempt has replaced them
         weights = {member.upload_id: member.weights[chunk.block] for member in members}
-        payload, weight = terms[0]
-        if len(terms) > 1 or weight != 1 or payload.encoding is not encoding:
-            payload = encode_values(fold_payloads(None, terms), encoding)
-        weighted_sum = StagedSum(weights, payload)
+        weighted_sum = StagedSum(weights, sum_terms(terms))
         for upload_id, staged in originals.items():
             upload = self.uploads[upload_id]
             upload.group_id = group_id
