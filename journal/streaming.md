@@ -87,3 +87,14 @@ The masked round uploaded 941 MB instead of 486 MB, which is no effect of the tr
 
 Not built: XXH3 inside the record loop. The whole checksum is 0.8% of a lossless round's CPU time on the workers' side.
 [Encrypting each step once](encrypt-once.md) lost for its security.
+
+## All changes together
+
+`benchmarks/turnaround.py --scale 0.2 --rounds 2` on 32 idle vCPUs of family 25, in three alternating runs. Seconds, first and second round:
+
+| | f8bb5e4, p99 | 569ad80, p99 | Its upload | Its download | Wire floor |
+|---|---|---|---|---|---|
+| Lossless | 25.6/23.2, 21.3/20.4, 21.4/20.5 | 20.1/18.5, 21.4/19.0, 20.0/17.6 | 10.8/8.8, 11.0/9.0, 10.6/8.3 | 8.5/8.9, 9.5/9.1, 8.7/8.6 | 7.5, 8.0, 7.3 |
+| int4 | 15.9/11.1, 14.2/11.7, 13.5/10.8 | 8.7/6.9, 8.1/6.7, 9.1/7.3 | 5.3/3.5, 4.8/3.4, 5.5/3.7 | 2.8/2.8, 2.7/2.6, 3.0/2.9 | 1.7, 1.5, 1.6 |
+
+Lossless sites use 244-281 CPU seconds, against the floor's 99-116, and servers 225-263 against 100-117.

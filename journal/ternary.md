@@ -165,3 +165,9 @@ The AUCs of `python -m benchmarks.learning.ternary.reference_task`:
 | ternary+residual | ternary+residual | 5 | 0.8918 | 0.9121 | 0.9362 | 0.9417 |
 | ternary+residual | ternary+residual | 6 | 0.8683 | 0.9068 | 0.9385 | 0.9423 |
 | ternary+residual | ternary+residual | 7 | 0.8769 | 0.9028 | 0.9392 | 0.9444 |
+
+## Turnaround on modelled links
+
+One verified round of `blockfed simulate tuvara --links tuvara-day --encoding ternary` at 569ad80, with servers and sites on 32 idle vCPUs of family 25, moved
+29.3 GB each way. Its maximum turnaround was 65.7 s: 33.9 s of upload, 6.8 s of commit and 25.0 s of download. The slowest link needs 39.8 s, so
+the ratio is 1.65, and the target of 1.25 is missed. It was a first round, and three replicas wrote the residual to one disk. It was not profiled.
