@@ -90,3 +90,20 @@ No fault was measured at full size.
 | All workers crash in each upload | Every verdict is relative: the last workers serve. |
 | `close()` waits for a copy over a broken link; a fetch among many sites waits for a machine that only it cannot reach | Those workers answer the leader. |
 | A sealed round's wait restarts; an update waits for a lost one; keys of a retired authority; a restarted majority; a divergent member | They do not concern the detection of workers. |
+
+## A repetition without other load
+
+Was the slower recovery from a partitioned leader a regression? Four copies of `fault_machine_loss.py --repeats 1` shared 32 otherwise idle vCPUs, three times for
+each commit alternately. The host was contended in the last pair. Seconds of the **whole round**: median, worst (count). Rounds with a paused follower mostly took 3 to 4 s.
+
+| Fault | f8bb5e4 | d7e7de1 |
+|---|---|---|
+| Worker killed | 4.8, 5.7 (12) | 5.2, 5.8 (12) |
+| Worker paused | 11.9, 12.5 (12) | 7.0, 7.4 (12) |
+| Worker partitioned | 10.8, 12.4 (12) | 7.0, 7.8 (12) |
+| Leader killed | 8.8, 14.1 (12) | 7.3, 12.1 (12) |
+| Leader paused | 9.4, 12.8 (12) | 7.6, 9.4 (12) |
+| Leader partitioned | 8.9, 9.8 (8) | 7.2, 9.1 (12) |
+
+The regression did not recur. But the timeout of 105 s was too short: only 3 of the 24 runs reached their history check, which they passed, and too few reached the double fault.
+The only healthy round was each run's slower first one, so these runs cannot decide the target for added seconds.
