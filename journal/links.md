@@ -186,3 +186,9 @@ As a control, a merge that carries progress from the new version, instead of fro
 
 With a limit of 1 and a worker that runs a tenth of the time, one site had no step counted for 63 s. Its handshakes are
 sequential, and one-second rounds make a base stale quickly.
+
+## A link probe that a proxy rejects twice
+
+Behind a proxy with two tunnels, `site check` reported the proxy's 503 as a link fault in 4 of 309 checks, with probes of 0.1 s on a loaded machine. The retry started
+at once, probably while the proxy still held the cancelled tunnels. With a delay of 1 s and a last attempt on one stream, none of 295 checks beside those failed.
+The two changes were not measured separately.

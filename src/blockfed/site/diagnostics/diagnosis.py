@@ -41,6 +41,8 @@ MAX_REPEATED_FAILURES = 2
 REPEAT_DELAY_SECONDS = 0.2  # for a firewall to notice that the last connection is closed
 MAX_PARALLEL_HANDSHAKES = 64
 PROBE_STREAM_COUNT = 4
+PARALLEL_PROBE_ATTEMPTS = 2
+PROBE_RETRY_SECONDS = 1  # for a proxy to drain and close the tunnels of cancelled probes
 MIN_PROBE_SECONDS = 2  # in each direction
 MAX_PROBE_SECONDS = 12
 PROBE_ROUND_TRIPS = 60  # the handshake and slow start take about 10
@@ -264,19 +266,23 @@ def select_probe_seconds(round_trip_seconds: float) -> float:
 
 
 async def _measure_rate(transfer: Callable[[float], Awaitable[int]], seconds: float) -> float:
-    """Try twice: a rejected tunnel can pass for a server's failure until the limit is known."""
-    try:
-        return await _time_transfers(transfer, seconds)
-    except RequestError as error:
-        if error.code is not ErrorCode.UNREACHABLE or isinstance(error, RequestTimeoutError):
-            raise
-    return await _time_transfers(transfer, seconds)
+    """Retry, finally with one stream: a rejected tunnel can pass for a server's failure."""
+    for _ in range(PARALLEL_PROBE_ATTEMPTS):
+        try:
+            return await _time_transfers(transfer, seconds, PROBE_STREAM_COUNT)
+        except RequestError as error:
+            if error.code is not ErrorCode.UNREACHABLE or isinstance(error, RequestTimeoutError):
+                raise
+        await asyncio.sleep(PROBE_RETRY_SECONDS)
+    return await _time_transfers(transfer, seconds, stream_count=1)
 
 
-async def _time_transfers(transfer: Callable[[float], Awaitable[int]], seconds: float) -> float:
-    """Return the bytes per second of parallel `transfer(deadline)` calls."""
+async def _time_transfers(
+    transfer: Callable[[float], Awaitable[int]], seconds: float, stream_count: int
+) -> float:
+    """Return the bytes per second of `stream_count` parallel `transfer(deadline)` calls."""
     started_at = get_monotonic_time()
-    sizes = await run_all(transfer(started_at + seconds) for _ in range(PROBE_STREAM_COUNT))
+    sizes = await run_all(transfer(started_at + seconds) for _ in range(stream_count))
     return sum(sizes) / (get_monotonic_time() - started_at)
 
 
