@@ -32,6 +32,8 @@ CPU s per GB on the wire, lossless. The last two columns project a round at scal
 | **All** | 1.63 | 1.84 | 1.24 | 2.44 | | **423** of 490 | **130** of 146 |
 
 The projection omits the commit, the replicas and etcd. Encoding covers each block's last chunk, so it does not grow with the scale.
+A second lossless profile, with 140 sites on two cores, had the same total within 2%, but 138 projected seconds of interpreter, and less in the native passes.
+In its round of 18.5 s, the replicas and etcd took 11 CPU s.
 
 **The wire floor and the four required passes are 298 CPU s, and a round of half the time allows about 270.** No execution model reaches that alone.
 
