@@ -4,7 +4,8 @@ from typing import Annotated
 
 from pydantic import Field
 
-from blockfed.model.record import Record
+from blockfed.model.record import OMIT_IF_NONE, Record
+from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Role, Upload
 from blockfed.protocol.sites import (
     POLL_SECONDS,
@@ -30,6 +31,7 @@ class PersistRequest(Record):
     poll_seconds: PollSeconds = POLL_SECONDS
     # The workers that the next plan should avoid.
     unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
 
 
 class PersistStatus(RoutingReply):

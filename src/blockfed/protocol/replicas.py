@@ -7,7 +7,7 @@ from pydantic import Field
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import OMIT_IF_EMPTY, PositiveCount, Record
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Name, PositiveCount, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import ChunkIndexes, Routing, SequenceId
@@ -76,6 +76,7 @@ class ReplicaStatus(Record):
     is_term_starting: bool = False  # it is the leader, but does not serve yet
     is_ahead_of_etcd: bool = False  # its disk has a version above `latest_version`
     has_disk_alert: bool = False
+    region: Annotated[Name | None, OMIT_IF_NONE] = None
     release: str = RELEASE  # of the replica, which builds this record
     protocol_version: int = PROTOCOL_VERSION
 

@@ -21,6 +21,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import (
     EMPTY_DICT,
     OMIT_IF_EMPTY,
+    OMIT_IF_NONE,
     Count,
     Digest,
     Name,
@@ -31,6 +32,7 @@ from blockfed.model.record import (
 from blockfed.model.schema import SchemaExtension
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.masks import ChunkSet, Envelope, PublicKey
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME, RegionChoice
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Frame, Role, Upload
 from blockfed.protocol.signed import SignedRecord
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION
@@ -96,6 +98,7 @@ class GrantClaims(Record):
     site: str
     declaration: Declaration
     encrypt_files: Annotated[bool, OMIT_IF_EMPTY] = False  # of a persisted update
+    group_name: Annotated[str, OMIT_IF_EMPTY] = DEFAULT_GROUP_NAME  # of the workers that accept it
 
 
 class Grant(SignedRecord):
@@ -215,12 +218,14 @@ class SubmitRequest(WitnessReport):
     telemetry: Annotated[Telemetry | None, OMIT_IF_EMPTY] = None  # with `completion`
     # The last reply's `awaited_update_id`, if the site has removed that update from its outbox.
     dropped_update_id: Annotated[str, Field(max_length=32), OMIT_IF_EMPTY] = ""
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
 
 
 class UploadPlan(Record):
     grant: Grant
     routing: Routing
     is_resumed: bool  # workers may already hold some of the chunks
+    region: Annotated[Name | None, OMIT_IF_NONE] = None  # of every worker in `routing`
     feature_level: int = MIN_PROTOCOL_VERSION
 
     def build_frame(self, chunk_index: int, payload: Payload) -> Frame:
@@ -284,6 +289,7 @@ class VersionRequest(WitnessReport):
     poll_seconds: PollSeconds = POLL_SECONDS
     highest_seen: VersionId | None = None
     known_digest: Digest | None = None  # of a manifest that the site has
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
 
 
 class VersionOffer(RoutingReply):
@@ -294,6 +300,7 @@ class VersionOffer(RoutingReply):
     # From protocol version 4, in place of `manifest_json` if `known_digest` is the parent's.
     manifest_delta: Annotated[str, OMIT_IF_EMPTY] = ""
     routing: Routing | None = None  # None: no worker is available
+    region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # of those with an assignment
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
     attestation: Attestation | None = None  # of the latest version

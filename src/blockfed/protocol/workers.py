@@ -9,10 +9,18 @@ from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.codec import Encoding
 from blockfed.model.config import OptimizerSettings
 from blockfed.model.manifest import StoredChunk
-from blockfed.model.record import EMPTY_DICT, OMIT_IF_EMPTY, PositiveNumber, Record
+from blockfed.model.record import (
+    EMPTY_DICT,
+    OMIT_IF_EMPTY,
+    OMIT_IF_NONE,
+    Name,
+    PositiveNumber,
+    Record,
+)
 from blockfed.model.schema import SchemaExtension, TensorKind
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Address, Call, Download, Empty, Reply, Role, Upload
-from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
+from blockfed.protocol.sites import ChunkIndexes, Grant, Routing, SequenceId
 from blockfed.protocol.versioning import UNVERSIONED_PROTOCOL, UNVERSIONED_RELEASE
 from blockfed.protocol.witnesses import Attestation
 
@@ -30,6 +38,14 @@ class WorkerInfo(Record):
     credential_id: str = ""  # set by the coordinator, from the certificate that registered it
     release: str = UNVERSIONED_RELEASE  # likewise, from that request
     protocol_version: int = UNVERSIONED_PROTOCOL
+    # From feature level 4. A subgroup divides a region's workers into several placements.
+    region: Annotated[Name | None, OMIT_IF_NONE] = None
+    subgroup: Annotated[Name | None, OMIT_IF_NONE] = None
+
+    @property
+    def group_name(self) -> str:
+        name = self.region or DEFAULT_GROUP_NAME
+        return f"{name}/{self.subgroup}" if self.subgroup else name
 
 
 class Command(Record):
@@ -92,6 +108,7 @@ class Assign(Command):
     last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
     sources: tuple[AccumulatorSource, ...]  # accumulators to copy before replying
     extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
+    local_replica_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # in the worker's region
 
 
 class ShardCommand(Command):
@@ -163,6 +180,13 @@ class Unmasking(Record):
     scales: dict[TensorKind, float]
 
 
+class RemoteSums(Record):
+    """Another group's accumulators, which a worker adds to its own but never stores."""
+
+    last_batch_ids: LastBatchIds
+    sources: tuple[AccumulatorSource, ...]
+
+
 class Finalize(ShardCommand):
     owned_chunks: dict[int, StoredChunk]
     last_batch_ids: Annotated[LastBatchIds, Field(alias="heads")]
@@ -171,6 +195,9 @@ class Finalize(ShardCommand):
     step_encoding: Encoding | None = None  # of the parameters; None: the schema's
     unmasking: Annotated[Unmasking | None, OMIT_IF_EMPTY] = None
     optimizers: Annotated[dict[str, OptimizerSettings], OMIT_IF_EMPTY] = {}  # as in `Settings`
+    # From feature level 4: the owned chunks that this worker finalizes. None: all.
+    root_indexes: Annotated[tuple[int, ...] | None, OMIT_IF_NONE] = None
+    remote_sums: Annotated[tuple[RemoteSums, ...], OMIT_IF_EMPTY] = ()
 
 
 class FinalizeReply(Record):
@@ -178,6 +205,13 @@ class FinalizeReply(Record):
     squared_step_norms: dict[str, float]
     non_finite_blocks: tuple[str, ...]
     undecodable_blocks: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # their sums are invalid
+
+
+class Distribute(ShardCommand):
+    """Pins a candidate's chunks that other groups computed. The reply precedes their download."""
+
+    new_chunks: dict[int, StoredChunk]  # by the index of an owned chunk
+    root_routing: Routing
 
 
 AnyCommand = TypeVar("AnyCommand", bound=Command)

@@ -12,19 +12,21 @@ from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import Manifest, VersionId
-from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Record
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME, RegionChoice
 from blockfed.protocol.sites import Declaration, Refusal, SequenceId
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
 
 STATE_KEY = "state"  # ClusterState
-PLACEMENT_KEY = "placement"  # Placement
+PLACEMENT_KEY = "placement"  # Placement, of the default group
 WEIGHT_CAPACITY_KEY = "weight-capacity"  # WeightCapacity
 VERSION_LOSS_KEY = "version-loss"  # VersionLoss
+PLACEMENT_PREFIX = "placements/"  # + the name of any other group: Placement
 BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
 SITE_PREFIX = "sites/"  # + name: SiteRecord
 REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
@@ -53,9 +55,14 @@ class BatchRecord(Record):
     checksums: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # by site; from feature level 3
     credential_ids: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}  # by site; from feature level 4
     envelopes: Annotated[dict[str, Envelope], OMIT_IF_EMPTY] = {}  # by site
+    # From feature level 4: the group that folded `updates`, and the restrictions by site.
+    group_name: Annotated[str, OMIT_IF_EMPTY] = DEFAULT_GROUP_NAME
+    allowed_regions: Annotated[dict[str, tuple[str, ...]], OMIT_IF_EMPTY] = {}
     # A record with one of these fields has no updates: it seals or voids the earlier ones.
     sealed_sections: Annotated[tuple[SectionId, ...], OMIT_IF_EMPTY] = ()
     discards_accumulators: Annotated[bool, OMIT_IF_EMPTY] = False
+    # From feature level 4: the groups that `discards_accumulators` applies to. Empty: all.
+    voided_groups: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
 
 
 class RefusalRecord(Record):
@@ -76,6 +83,7 @@ class PersistedUpdate(Record):
     declaration: Declaration
     persisted_id: SequenceId  # names the workers' files
     checksum: int | None = None  # None: the site is still sending
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
 
     @property
     def key(self) -> str:
@@ -116,6 +124,8 @@ class ClusterState(_StateHeader):
     # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
     key_replacements: dict[str, tuple[str, int]] = {}
     announcement: Annotated[Announcement, Field(exclude_if=lambda a: not a.digest)] = Announcement()
+    # From feature level 4, by replica name: the region that it last reported.
+    replica_regions: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
     versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count

@@ -1,0 +1,32 @@
+"""How a client learns the regions, and tells the coordinator which of them to use."""
+
+from typing import Annotated
+
+from pydantic import Field
+
+from blockfed.model.record import OMIT_IF_NONE, Name, Record
+from blockfed.protocol.rpc import Address
+
+MAX_REGION_COUNT = 16
+DEFAULT_GROUP_NAME = ""  # of the workers without a region
+
+RegionNames = Annotated[tuple[Name, ...], Field(max_length=MAX_REGION_COUNT)]
+
+
+class RegionChoice(Record):
+    preferred: RegionNames = ()  # the nearest first
+    allowed: Annotated[RegionNames | None, OMIT_IF_NONE] = None  # for uploads; None: all
+
+    def allows_region(self, region: str | None) -> bool:
+        """Return whether an upload may reach `region`. No list allows a worker without one."""
+        return self.allowed is None or region in self.allowed
+
+
+class RegionInfo(Record):
+    name: Name
+    probe_addresses: tuple[Address, ...]  # of some assigned workers; empty while it is lost
+    replica_names: tuple[str, ...]
+
+
+class RegionList(Record):
+    regions: tuple[RegionInfo, ...]
