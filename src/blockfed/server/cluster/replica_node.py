@@ -98,6 +98,7 @@ async def _serve_replica(
             data_directory,
             secrets.attestation_keys,
             supervisor or None,
+            config.region,
         )
         add_enrollment_routes(replica.router, replica.coordinator, authority, secrets.confirm_trust)
         replica.router.add_call(CONFIRM_RETIREMENT, secrets.confirm_retirement)

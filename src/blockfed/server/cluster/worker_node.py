@@ -80,6 +80,8 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         memory_bytes=memory_bytes - foreign_bytes,
         disk_bytes=disk_bytes,
         weight=config.weight,
+        region=config.region,
+        subgroup=config.subgroup,
     )
     tune_process(
         memory_bytes, min(memory_bytes - foreign_bytes, RESIDENT_UPDATE_COUNT * update_bytes)

@@ -2,14 +2,14 @@
 
 import ipaddress
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 from blockfed.client.connection import (
     MASK_CREDENTIALS_DIRECTORY_NAME as MASK_CREDENTIALS_DIRECTORY_NAME,
 )
 from blockfed.client.connection import NODES_DIRECTORY_NAME as NODES_DIRECTORY_NAME
 from blockfed.client.connection import REPLICA_FILE_NAME as REPLICA_FILE_NAME
-from blockfed.model.record import Count, PositiveCount, PositiveNumber, Record
+from blockfed.model.record import OMIT_IF_NONE, Count, Name, PositiveCount, PositiveNumber, Record
 from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
 from blockfed.server.metadata.peers import MemberSpec
@@ -31,6 +31,7 @@ class NodeConfig(Record):
     format_version: Literal[1] = 1
     listen_host: str
     listen_port: int | None = None  # if a relay or NAT forwards the advertised port
+    region: Annotated[Name | None, OMIT_IF_NONE] = None
 
 
 class ReplicaConfig(NodeConfig):
@@ -64,6 +65,7 @@ class WorkerConfig(NodeConfig):
     staging_memory_bytes: Count | None = None  # for each process
     staging_disk_bytes: Count | None = None
     weight: PositiveNumber = 1  # of each process, in the placement of chunks
+    subgroup: Annotated[Name | None, OMIT_IF_NONE] = None  # as in `WorkerInfo`
 
 
 def get_listen_host(host: str) -> str:

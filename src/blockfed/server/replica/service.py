@@ -78,8 +78,10 @@ class Replica:
         data_directory: Path,
         attestation_keys: Sequence[bytes],
         supervisor: MemberSupervisor | None = None,
+        region: str | None = None,
     ) -> None:
         self.name = name
+        self.region = region
         self.state: ClusterState | None = None  # as last read from etcd
         self._state_read_at = get_monotonic_time()
         self.disk = DiskMonitor(data_directory)
@@ -397,6 +399,7 @@ class Replica:
         disk_usage = shutil.disk_usage(self._chunks.directory)
         return ReplicaStatus(
             name=self.name,
+            region=self.region,
             stored_version=self._version_store.stored_version,
             # `_is_caught_up` also holds while etcd is empty, which the first vote requires.
             is_caught_up=self._is_caught_up
