@@ -9,6 +9,7 @@ from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedE
 from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
 from blockfed.site.dry_run import DryRun, UpdatePreview
+from blockfed.site.error_reports import report_error
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.site.rounds import RoundInfo
 from blockfed.site.submission.cancellation import UpdateCancelledError
@@ -30,4 +31,5 @@ __all__ = [
     "UpdateRefusedError",
     "Version",
     "VersionUnavailableError",
+    "report_error",
 ]

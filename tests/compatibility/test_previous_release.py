@@ -125,6 +125,9 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
         assert operator.get_status(TIMEOUT).feature_level == MIN_PROTOCOL_VERSION
         with pytest.raises(RequestError, match=r"needs feature level 4|encodings\.download"):
             operator.change_settings({"encodings.download": "ternary"}, TIMEOUT)
+        for key in ("hyperparameters.rate", "stopping.max_rounds"):
+            with pytest.raises(RequestError, match=r"needs feature level 4|cannot be changed"):
+                operator.change_settings({key: 1}, TIMEOUT)
         nodes[name].stop()
         nodes[name].start()
         expected_releases[name] = RELEASE
@@ -170,6 +173,23 @@ def test_old_pytorch_sites_train_in_a_new_federation(
     assert losses == pytest.approx(other_losses)
     assert all(loss > next_loss for loss, next_loss in pairwise(losses))
     assert cluster.operator.get_status(TIMEOUT).sites_by_release == {PREVIOUS_RELEASE: ["a", "b"]}
+
+
+def test_old_site_learns_of_the_finish_and_continues_after_it(tmp_path, previous_source, resources):
+    tensors = {name: t.numpy() for name, t in programs.build_text_model().state_dict().items()}
+    config = CONFIG.replace("min_contributors = 2", "min_contributors = 1, min_table_examples = 0")
+    config += 'model = { lookup_tables = ["0.weight"] }\n'
+    config += "hyperparameters = { rate = 0.1 }\nstopping = { max_rounds = 2 }"
+    inputs = write_init_inputs(tmp_path, config, tensors)
+    cluster = resources.enter_context(LocalCluster(*inputs, tmp_path, 1, 1, partitionable=False))
+    operator, path = cluster.operator, cluster.enroll_site("site")
+    site = Program(resources, path, previous_source, programs.train_continuously, path)
+
+    wait_until(lambda: "the study finished with version 2" in site.read_log(), TIMEOUT)
+    operator.change_settings({"stopping.max_rounds": 3}, TIMEOUT)
+    assert operator.resume_study(TIMEOUT) == 3
+
+    wait_until(lambda: "the study finished with version 4" in site.read_log(), TIMEOUT)
 
 
 def test_old_sites_keep_training_in_both_loops_across_an_extension(

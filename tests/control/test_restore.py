@@ -67,6 +67,7 @@ def original(tmp_path_factory):
         operator.name_version(4, "clinical", move=True, timeout=TIMEOUT)
         commit_versions(cluster, site, 1)
         operator.change_settings({"rounds.max_staleness": 7}, TIMEOUT)
+        operator.change_settings({"hyperparameters.betas": [0.9, 0.99]}, TIMEOUT)
         operator.revoke_site("revoked", TIMEOUT)
         with Client(site) as client:
             call = client._leader.call(MERGE_CHARGES, Charges(jobs={"0" * 16: CHARGE}))
@@ -108,6 +109,10 @@ def incident(original, tmp_path):
 
 def read_files(*directories):
     return {p: p.is_file() and p.read_bytes() for each in directories for p in each.rglob("*")}
+
+
+def test_hyperparameter_from_after_the_backup_is_restored(incident):
+    assert incident.restore().state.settings.hyperparameters == {"betas": [0.9, 0.99]}
 
 
 def test_survivor_supplies_every_action_or_the_restore_names_it(incident, caplog):

@@ -307,8 +307,12 @@ class OperatorProgram:
     async def _close_round(self, leader):
         latest = await leader.call(operators.GET_LATEST, Empty())
         request = VersionNumber(number=latest.number + 1)
-        while (await leader.call(operators.CLOSE_ROUND, request)).number is None:
-            pass
+        try:
+            while (await leader.call(operators.CLOSE_ROUND, request)).number is None:
+                pass
+        except RequestError as error:
+            if "the study is finished" not in error.detail:
+                raise
 
     async def _toggle_pin(self, leader):
         number, is_pinned = self._scheduler.random.randrange(3), self._scheduler.draw_chance(0.7)

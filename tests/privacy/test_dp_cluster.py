@@ -17,7 +17,7 @@ from safetensors.numpy import save_file
 from safetensors.torch import load
 from torch.testing import assert_close
 
-from blockfed import Client
+from blockfed import Client, report_error
 from blockfed.cli import evaluation, exchange
 from blockfed.cli.budget import show_budget
 from blockfed.errors import ConfigurationError
@@ -720,3 +720,22 @@ def test_steps_of_a_round_without_submit_count_later(cluster, directory, ends_jo
 
     assert update.step_count == (2 if ends_job else 1)
     assert not list(directory.glob("unsubmitted*"))
+
+
+def test_finished_study_ends_both_loops_and_no_error_is_reported(cluster, directory):
+    trainer = create_trainer(model := create_model(), directory)
+    try:
+        for training_round in join_federation(model, directory):
+            trainer.take_step()
+            assert (training_round.submit(EXAMPLE_COUNTS) is None) == training_round.is_finished
+            cluster.operator.finish_study()
+        trainer = create_trainer(model := create_model(), directory)
+        with join_continuously(model, directory, EXAMPLE_COUNTS) as site:
+            while trainer.take_step():
+                site.finish_step()
+    finally:
+        cluster.operator.resume_study()
+    report_error(directory, ValueError())
+
+    assert [line.record.kind for line in read_log(directory)] == ["update"]
+    assert directory.name not in cluster.operator.get_status().site_errors

@@ -6,7 +6,6 @@ from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Mapping
 
 from blockfed.aggregation.norm_guard import CountLimit, compute_median, is_count_implausible
-from blockfed.model.best_versions import is_loss_metric, is_score_metric
 from blockfed.model.evaluation import (
     MAX_METRICS_PER_VERSION,
     EvaluationReport,
@@ -14,6 +13,7 @@ from blockfed.model.evaluation import (
     MetricSummary,
     Summaries,
 )
+from blockfed.model.metric_names import is_loss_metric, is_score_metric
 
 MAX_FRACTION = 1.001  # allows for rounding
 MAX_SCALE_RATIO = 20  # of a value to the sites' median

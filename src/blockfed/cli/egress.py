@@ -59,6 +59,10 @@ def _describe_line(line: LogLine) -> str:
         parts.append(f"metrics: {format_values(message.metrics)}")
     if record.kind == "update":
         parts.append(f"{record.payload_bytes:,} bytes")
+    if declaration and declaration.script_digest:
+        parts.append(f"script {declaration.script_digest[:12]}")
+    if record.error_class:
+        parts.append(record.error_class)
     if record.fault:
         parts.append(f"{record.fault.reason}: {record.fault.detail}")
     if record.epsilon is not None:

@@ -36,9 +36,11 @@ WaitOption = Annotated[
 
 
 @contextmanager
-def open_client(site_directory: Path, timeout: float | None) -> Iterator[Client]:
+def open_client(
+    site_directory: Path, timeout: float | None, script: Path | None = None
+) -> Iterator[Client]:
     """Yield a client whose `close` waits for at most `timeout` seconds."""
-    client = Client(site_directory)
+    client = Client(site_directory, training_script=script or False)
     try:
         yield client
     finally:
@@ -83,10 +85,20 @@ def fetch_version(
             )
             write_base_file(output, client.get_schema(timeout), version)
     if as_json:
-        revisions = version.block_revisions
-        print_json({"version_number": version.number, "block_revisions": revisions, "path": output})
+        print_json(
+            {
+                "version_number": version.number,
+                "block_revisions": version.block_revisions,
+                "block_round_counts": version.block_round_counts,
+                "hyperparameters": version.hyperparameters,
+                "is_final": version.is_final,
+                "path": output,
+            }
+        )
     else:
         print(f"Wrote version {version.number} to {output}.")
+        if version.is_final:
+            print("The study finished with this version.")
 
 
 def submit_update(
@@ -105,6 +117,9 @@ def submit_update(
     step_count: Annotated[
         int | None, typer.Option(min=1, help="The optimizer steps taken, for the norm guard.")
     ] = None,
+    script: Annotated[
+        Path | None, typer.Option(help="The training script, whose digest the update records.")
+    ] = None,
     is_dry_run: Annotated[
         bool, typer.Option("--dry-run", help="Only list what would be sent. Opens no socket.")
     ] = False,
@@ -120,13 +135,16 @@ def submit_update(
     base_id = read_base_version(trained_file, base)
     arguments: dict[str, Any] = {"metrics": metrics, "step_count": step_count}
     if is_dry_run:
-        dry_run = DryRun(site_directory)
+        dry_run = DryRun(site_directory, training_script=script or False)
         version = dry_run.open_version(base_id)
         arguments |= _select_blocks(dry_run.schema, version, trained_file, example_counts)
         preview = dry_run.preview_update(**arguments)
         print_result(preview, str(preview), as_json)
         return
-    with open_client(site_directory, timeout) as client, show_transfer("Submitting") as on_progress:
+    with (
+        open_client(site_directory, timeout, script) as client,
+        show_transfer("Submitting") as on_progress,
+    ):
         version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
         arguments |= _select_blocks(
             client.get_schema(timeout), version, trained_file, example_counts

@@ -1,5 +1,6 @@
 """Commands that run nodes."""
 
+from pathlib import Path
 from typing import Annotated
 
 import typer
@@ -32,6 +33,10 @@ def start_cluster(
 ) -> None:
     """Run every node of the federation on this machine, until interrupted."""
     configure_logging("cluster")
+    supervise_processes(create_node_processes(directory, workers))
+
+
+def create_node_processes(directory: Path, workers: int) -> list[NodeProcess]:
     nodes_directory = directory / nodes.NODES_DIRECTORY_NAME
     commands = [
         ["replica", str(path.parent)]
@@ -45,7 +50,7 @@ def start_cluster(
     mask_directory = directory / nodes.MASK_SERVICE_DIRECTORY_NAME / nodes.NODES_DIRECTORY_NAME
     for path in sorted(mask_directory.glob(f"*/{nodes.MASK_NODE_FILE_NAME}")):
         commands.append(["masks", "node", str(path.parent)])
-    supervise_processes([NodeProcess(command) for command in commands])
+    return [NodeProcess(command) for command in commands]
 
 
 def start_replica(node_directory: NodeArgument, data_directory: DataOption = None) -> None:

@@ -1,6 +1,7 @@
 """Commands that show and change the settings of a running cluster."""
 
 import contextlib
+import json
 import math
 import re
 import tomllib
@@ -38,7 +39,7 @@ def set_config(
         list[str],
         typer.Argument(
             metavar="KEY=VALUE...",
-            help="Such as rounds.min_contributors=5, frozen.BLOCK=true, "
+            help="Such as rounds.min_contributors=5, frozen.BLOCK=true, hyperparameters.NAME=0.1, "
             "blocks.BLOCK.learning_rate=0.5, blocks.BLOCK.optimizer=nesterov or "
             "encodings.upload=lossless,int8. The value `default` restores the default.",
         ),
@@ -47,7 +48,7 @@ def set_config(
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Change K, S, thresholds, duration, retention, encodings or optimizers, or freeze a block."""
+    """Change settings of the running cluster, such as K, hyperparameters or frozen blocks."""
     values = dict(map(_parse_assignment, assignments))
     with Operator(directory) as operator:
         _print_settings(operator.change_settings(values, timeout), as_json)
@@ -57,6 +58,8 @@ def _parse_assignment(text: str) -> tuple[str, Any]:
     key, _, value_text = (part.strip() for part in text.partition("="))
     if value_text == "default":
         return key, None
+    if key.startswith(("hyperparameters.", "stopping.")):
+        return key, _parse_toml_value(key, value_text)
     if key.startswith("encodings.") or re.fullmatch(r"blocks\..+\.(optimizer|adam_betas)", key):
         # A shell removes the quotes of TOML's strings.
         names = re.findall(r"[^\s,'\"\[\]]+", value_text.lower())
@@ -70,17 +73,36 @@ def _parse_assignment(text: str) -> tuple[str, Any]:
     return key, "Infinity" if value == math.inf else value
 
 
+def _parse_toml_value(key: str, text: str) -> Any:
+    """A shell removes the quotes of a string, so a word that resembles no other value is one."""
+    if re.fullmatch(r"[A-Za-z][\w./-]*", text) and text.lower() not in ("inf", "nan"):
+        return {"true": True, "false": False}.get(text.lower(), text)
+    try:
+        (value,) = tomllib.loads(f"value = {text}").values()
+        json.dumps(value, allow_nan=False)
+    except (ValueError, TypeError, RecursionError):
+        raise ConfigurationError(
+            f"invalid value {text!r:.80} of {key}: expected default, or a TOML value without a "
+            f'date, inf or nan, such as 0.5 or \'["a", "b"]\''
+        ) from None
+    return value
+
+
 def _print_settings(settings: Settings, as_json: bool) -> None:
     if as_json:
         print_json(settings)
         return
     rounds = settings.rounds.replace(min_mixed_examples=settings.rounds.get_min_mixed_examples())
-    tables = {"rounds": rounds, "training": settings.training, "retention": settings.retention} | {
-        f"modalities.{name}": config for name, config in settings.modalities.items()
-    }
+    tables = {
+        "rounds": rounds,
+        "training": settings.training,
+        "stopping": settings.stopping,
+        "retention": settings.retention,
+    } | {f"modalities.{name}": config for name, config in settings.modalities.items()}
     for prefix, table in tables.items():
         for name, value in table:
-            print(f"{prefix}.{name} = {'default' if value is None else str(value).lower()}")
+            text = value if isinstance(value, str) else str(value).lower()
+            print(f"{prefix}.{name} = {'default' if value is None else text}")
     for block, count in settings.min_examples.items():
         print(f"min_examples.{block} = {count}")
     for block in settings.frozen_blocks:
@@ -88,6 +110,8 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
     for block, optimizer in settings.optimizers.items():
         for name, value in optimizer.model_dump(mode="json").items():
             print(f"blocks.{block}.{name} = {value}")
+    for name, value in settings.hyperparameters.items():
+        print(f"hyperparameters.{name} = {json.dumps(value)}")
     if settings.encodings:
         print(f"encodings.upload = {','.join(settings.encodings.upload)}")
         print(f"encodings.download = {settings.encodings.download}")

@@ -66,7 +66,10 @@ def _print_status(status: ClusterStatus) -> None:
         schedule = f"is {phase}, and waits for {status.waiting_for}"
     updates = ", ".join(f"{count} {state}" for state, count in status.update_counts.items())
     console.print(f"{status.federation}: version {status.latest.number} is the latest.")
-    console.print(f"Round {status.latest.number + 1} {schedule}.")
+    if status.is_finished:
+        console.print(f"The study is finished, by {status.finish_reason}.")
+    else:
+        console.print(f"Round {status.latest.number + 1} {schedule}.")
     console.print(f"Updates of {status.site_count} sites: {updates}.\n")
     print_table(
         (

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import errno
 import os
 import threading
@@ -46,6 +47,10 @@ class Version:
     # By block. Unlike its revision, it is constant while only the block's buffers change.
     parameter_digests: dict[str, str] = field(default_factory=dict, repr=False)
     extension_numbers: tuple[int, ...] = ()  # the versions that only extended the model
+    hyperparameters: dict[str, Any] = field(default_factory=dict)  # the operator's, at the commit
+    # By block: the rounds in which it advanced. A rollback restores the earlier counts.
+    block_round_counts: dict[str, int] = field(default_factory=dict, repr=False)
+    is_final: bool = False  # the study finished with it: evaluate it, but do not train
 
     def __getstate__(self) -> dict[str, Any]:
         """A copied descriptor number could later refer to another version's file."""
@@ -211,7 +216,14 @@ class VersionCache:
         digests = {name: self._compute_parameter_digest(name) for name in block_names}
         numbers = tuple(extension.version_number for extension in manifest.extensions)
         contents = revisions, tensors, self._file, checksums, digests, numbers
-        return Version(version.number, version.digest, *contents)
+        return Version(
+            version.number,
+            version.digest,
+            *contents,
+            hyperparameters=copy.deepcopy(manifest.hyperparameters),  # clients share the manifest
+            is_final=manifest.finish_reason is not None,
+            block_round_counts={name: entry.round_count for name, entry in manifest.blocks.items()},
+        )
 
     def _compute_parameter_digest(self, block: str) -> str:
         chunks = (x for x in self._layout.blocks[block].chunks if x.is_parameter_of([block]))

@@ -1,7 +1,6 @@
 """Compares versions by their evaluations. See journal/best-version.md."""
 
 import math
-import re
 from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Mapping
 from itertools import takewhile
@@ -9,17 +8,9 @@ from typing import Literal, NamedTuple
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, MetricSummary, Summaries
+from blockfed.model.metric_names import is_loss_metric, list_directions
 from blockfed.model.schema import format_names
 
-MINIMIZED_METRICS = frozenset(
-    {"loss", "error", "mse", "rmse", "mae", "nll", "perplexity", "wer", "cer", "ece", "hd95"}
-)
-MAXIMIZED_METRICS = frozenset(
-    {"accuracy", "acc", "auc", "auroc", "auprc", "f1", "dice", "iou", "precision", "recall"}
-    | {"sensitivity", "specificity", "bleu", "rouge", "psnr", "ssim", "r2"}
-)
-INVERTING_WORDS = frozenset({"1", "neg", "negative", "negated", "minus", "inv", "inverse"})
-LOSS_WORDS = frozenset({"loss", "logloss", "nll", "perplexity", "entropy", "crossentropy", "bce"})
 MIN_COVERAGE = 0.75  # of a metric's typical site count
 MIN_RELATIVE_REGRESSION = 0.01
 
@@ -47,26 +38,6 @@ class _Rank(NamedTuple):
     negative_site_count: int
     metric_name: str
     version_number: int
-
-
-def list_directions(metric_name: str) -> tuple[int, ...]:
-    """Return (1,) if higher is better, (-1,) if lower is, and both if the name does not tell."""
-    words = _split_words(metric_name)
-    if words and INVERTING_WORDS.isdisjoint(words) and not metric_name.startswith("-"):
-        if words[-1] in MAXIMIZED_METRICS:
-            return (1,)
-        if words[-1] in MINIMIZED_METRICS:
-            return (-1,)
-    return (1, -1)
-
-
-def is_loss_metric(metric_name: str) -> bool:
-    return not LOSS_WORDS.isdisjoint(_split_words(metric_name))
-
-
-def is_score_metric(metric_name: str) -> bool:
-    """Return whether the metric is at most 1, or 100 in percent."""
-    return list_directions(metric_name) == (1,) and _split_words(metric_name)[-1] != "psnr"
 
 
 def group_by_metric(summaries: Mapping[int, Summaries]) -> dict[str, MetricSeries]:
@@ -230,7 +201,3 @@ def _compute_tolerance(best: MetricSummary, sign: int) -> float:
     variance = best.mean * (1 - best.mean) if sign > 0 and 0 < best.mean < 1 else 0
     standard_error = math.sqrt(variance / max(best.example_count, 1))
     return max(MIN_RELATIVE_REGRESSION * abs(best.mean), standard_error)
-
-
-def _split_words(metric_name: str) -> list[str]:
-    return re.findall(r"[a-z0-9]+", metric_name.lower())

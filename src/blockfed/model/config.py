@@ -18,6 +18,8 @@ from pydantic import (
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
+from blockfed.model.hyperparameters import Hyperparameters
+from blockfed.model.metric_names import list_directions
 from blockfed.model.record import (
     OMIT_IF_EMPTY,
     OMIT_IF_NONE,
@@ -78,6 +80,27 @@ class TrainingConfig(Record):
     # None: no limit, as running federations expect. The draft configuration sets one, which keeps
     # small sites from fitting their label noise. See journal/overtraining.md.
     max_local_epochs: EpochLimit = None
+
+
+class StoppingConfig(Record):
+    """The study finishes at the first limit that it reaches."""
+
+    max_rounds: PositiveCount | None = None  # in which any one block advances
+    max_hours: PositiveNumber | None = None
+    metric: Annotated[str, Field(min_length=1, max_length=100)] | None = None
+    max_rounds_without_improvement: PositiveCount | None = None
+    direction: Literal["max", "min"] | None = None  # None: as the name of `metric` implies
+
+    @model_validator(mode="after")
+    def validate_metric(self) -> Self:
+        if (self.metric is None) != (self.max_rounds_without_improvement is None):
+            raise ValueError("set both metric and max_rounds_without_improvement, or neither")
+        if self.metric and not self.direction and len(list_directions(self.metric)) > 1:
+            raise ValueError(
+                f"the name of metric {self.metric!r} does not determine whether higher is better; "
+                "set direction to max or min"
+            )
+        return self
 
 
 class ModalityConfig(Record):
@@ -163,6 +186,10 @@ class Settings(Record):
     frozen: Annotated[dict[Name, StrictBool], OMIT_IF_EMPTY] = {}  # by block
     optimizers: Annotated[dict[Name, OptimizerSettings], OMIT_IF_EMPTY] = {}  # by block
     encodings: Annotated[EncodingSettings | None, OMIT_IF_NONE] = None  # None: the schema's
+    hyperparameters: Hyperparameters = {}  # from feature level 4
+    stopping: Annotated[StoppingConfig, Field(exclude_if=lambda s: s == StoppingConfig())] = (
+        StoppingConfig()
+    )  # likewise
 
     @property
     def frozen_blocks(self) -> tuple[str, ...]:

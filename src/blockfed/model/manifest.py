@@ -2,12 +2,14 @@
 
 import operator
 from collections.abc import Iterable
+from enum import StrEnum
 from functools import cached_property
 from typing import Annotated, Any, Literal, Self
 
 from pydantic import ConfigDict, Field, PrivateAttr, ValidationInfo, field_validator
 
 from blockfed.model.codec import Encoding
+from blockfed.model.hyperparameters import Hyperparameters
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.record import (
     OMIT_IF_EMPTY,
@@ -20,6 +22,13 @@ from blockfed.model.record import (
 from blockfed.model.schema import SchemaExtension
 
 _ENCODINGS = frozenset(Encoding)
+
+
+class FinishReason(StrEnum):
+    COMMAND = "command"
+    MAX_ROUNDS = "max_rounds"
+    MAX_HOURS = "max_hours"
+    NO_IMPROVEMENT = "max_rounds_without_improvement"
 
 
 class VersionId(Record):
@@ -84,6 +93,8 @@ class BlockEntry(Record):
     revision: int
     contributor_count: int
     chunks: tuple[StoredChunk, ...]  # in layout order
+    # The rounds of its lineage in which the block advanced, counted from feature level 4.
+    round_count: Annotated[int, OMIT_IF_EMPTY] = 0
 
 
 class ManifestHeader(Record):
@@ -113,10 +124,19 @@ class Manifest(ManifestHeader):
     # A site of release 0.2.0 ignores these, and so keeps training the initial model.
     extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
     appended_blocks: Annotated[dict[str, BlockEntry], OMIT_IF_EMPTY] = {}
+    hyperparameters: Hyperparameters = {}  # for training from this version
+    # From feature level 4: the study is finished while this version is the latest. A site accepts
+    # a `FinishReason` of any release.
+    finish_reason: Annotated[str | None, OMIT_IF_NONE] = None
 
     @cached_property
     def blocks(self) -> dict[str, BlockEntry]:
         return self.initial_blocks | self.appended_blocks
+
+    @cached_property
+    def round_count(self) -> int:
+        """That of the block that has advanced most often."""
+        return max((entry.round_count for entry in self.blocks.values()), default=0)
 
     @property
     def new_extension(self) -> SchemaExtension | None:

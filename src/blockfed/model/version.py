@@ -3,6 +3,7 @@
 from functools import cached_property
 from typing import Self
 
+from blockfed.model.hyperparameters import Hyperparameters
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, Manifest, ManifestHeader, VersionId
 from blockfed.model.record import Digest, Record, compute_digest
@@ -23,6 +24,8 @@ class VersionRecord(Record):
         created_at: float,
         rollback_of: int | None = None,
         extensions: tuple[SchemaExtension, ...] = (),
+        hyperparameters: Hyperparameters | None = None,
+        finish_reason: str | None = None,
     ) -> Self:
         appended_names = {block.name for extension in extensions for block in extension.blocks}
         ledger_json = ledger.model_dump_json()
@@ -36,6 +39,8 @@ class VersionRecord(Record):
             blocks={name: e for name, e in blocks.items() if name not in appended_names},
             extensions=extensions,
             appended_blocks={name: e for name, e in blocks.items() if name in appended_names},
+            hyperparameters=hyperparameters or {},
+            finish_reason=finish_reason,
         )
         return cls(manifest_json=manifest.model_dump_json(), ledger_json=ledger_json)
 

@@ -9,12 +9,11 @@ from blockfed.model.best_versions import (
     MetricSeries,
     find_optimum,
     get_series,
-    is_loss_metric,
-    list_directions,
     resolve_sign,
     select_comparable,
 )
 from blockfed.model.evaluation import Summaries
+from blockfed.model.metric_names import is_loss_metric, list_directions
 from blockfed.model.schema import format_names
 
 logger = logging.getLogger(__name__)

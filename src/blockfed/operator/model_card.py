@@ -1,12 +1,16 @@
 """A version's model card: its identity, evaluation, lineage and contributors."""
 
+import json
 import re
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import astuple, dataclass, field, replace
 from datetime import UTC, datetime
 
+from pydantic import JsonValue
+
 from blockfed.model.evaluation import Summaries
+from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.operator.lineage import list_counted_updates, list_untrained_blocks, walk_lineage
 from blockfed.operator.session import OperatorSession
@@ -17,6 +21,23 @@ class LineageRange:
     first_version: int
     last_version: int
     rollback_of: int | None  # the version that `first_version` restores
+
+
+@dataclass(frozen=True)
+class HyperparameterRange:
+    """Consecutive versions of the lineage that delivered the same values."""
+
+    first_version: int
+    last_version: int
+    values: dict[str, JsonValue]
+
+
+@dataclass(frozen=True)
+class ScriptSummary:
+    digest: str | None  # None: the updates named no script
+    site_count: int
+    update_count: int
+    sites: list[str]  # empty if the card omits site names
 
 
 @dataclass(frozen=True)
@@ -34,6 +55,7 @@ class BlockSummary:
     update_count: int
     example_count: int
     contributors: list[Contributor]  # empty if the card omits site names
+    round_count: int = 0  # in which it advanced
 
 
 @dataclass(frozen=True)
@@ -48,6 +70,8 @@ class ModelCard:
     blocks: dict[str, BlockSummary]
     lost_versions: list[int] = field(default_factory=list)  # ancestors without a record
     untrained_blocks: list[str] = field(default_factory=list)  # with their initial parameters
+    hyperparameters: list[HyperparameterRange] = field(default_factory=list)  # oldest first
+    scripts: list[ScriptSummary] = field(default_factory=list)
 
     def render_markdown(self) -> str:
         created = f"{datetime.fromtimestamp(self.created_at, UTC):%F %T} UTC"
@@ -65,10 +89,29 @@ class ModelCard:
             "## Lineage",
             "The values descend from these versions. Rollbacks discarded any others.",
             _render_table(("From", "To", "Restores"), map(astuple, self.lineage)),
+            "## Hyperparameters",
+            "Sites received these values with these versions, for the training that followed.",
+            _render_table(
+                ("From", "To", "Name", "Value"),
+                (
+                    (item.first_version, item.last_version, name, json.dumps(value))
+                    for item in self.hyperparameters
+                    for name, value in item.values.items()
+                ),
+            ),
+            "## Training scripts",
+            "Each site reported the SHA-256 of its own script.",
+            _render_table(
+                ("Digest", "Sites", "Updates", "Site names"),
+                (
+                    (s.digest or "not reported", s.site_count, s.update_count, ", ".join(s.sites))
+                    for s in self.scripts
+                ),
+            ),
             "## Blocks",
             "The counts cover the whole lineage. An example counts once in each update.",
             _render_table(
-                ("Block", "Revision", "Since version", "Sites", "Updates", "Examples"),
+                ("Block", "Revision", "Since version", "Sites", "Updates", "Examples", "Rounds"),
                 (
                     (
                         name,
@@ -77,6 +120,7 @@ class ModelCard:
                         b.site_count,
                         b.update_count,
                         b.example_count,
+                        b.round_count,
                     )
                     for name, b in self.blocks.items()
                 ),
@@ -116,6 +160,8 @@ def build_model_card(
     first_versions: dict[str, int] = {}
     update_counts: dict[str, Counter[str]] = defaultdict(Counter)  # by block, then by site
     example_counts: dict[str, Counter[str]] = defaultdict(Counter)
+    value_ranges: list[HyperparameterRange] = []
+    script_counts: dict[str | None, Counter[str]] = defaultdict(Counter)  # by digest, then by site
     for record, blocks in walk_lineage(find_record, newest):
         current, source = record.manifest.number, record.manifest.rollback_of
         if ranges and (ranges[-1].first_version, ranges[-1].rollback_of) == (current + 1, None):
@@ -123,17 +169,31 @@ def build_model_card(
         else:
             ranges.append(LineageRange(current, current, source))
         first_versions |= dict.fromkeys(blocks, current)
+        values = record.manifest.hyperparameters
+        if value_ranges and (value_ranges[-1].first_version, value_ranges[-1].values) == (
+            current + 1,
+            values,
+        ):
+            value_ranges[-1] = replace(value_ranges[-1], first_version=current)
+        elif values:
+            value_ranges.append(HyperparameterRange(current, current, values))
+        script_digests = {}  # by site
         for block, update in list_counted_updates(record.ledger):
             if block in blocks:
+                script_digests[update.site] = update.script_digest
                 update_counts[block][update.site] += 1
                 example_counts[block][update.site] += update.example_counts[block]
+        for site, digest in script_digests.items():
+            script_counts[digest][site] += 1
 
-    def summarize_block(name: str, revision: int) -> BlockSummary:
+    def summarize_block(name: str, entry: BlockEntry) -> BlockSummary:
         updates, examples = update_counts[name], example_counts[name]
         sites = sorted(updates) if has_site_names else []
         contributors = [Contributor(site, updates[site], examples[site]) for site in sites]
         totals = len(updates), updates.total(), examples.total()
-        return BlockSummary(revision, first_versions[name], *totals, contributors)
+        return BlockSummary(
+            entry.revision, first_versions[name], *totals, contributors, entry.round_count
+        )
 
     return ModelCard(
         federation=status.federation,
@@ -146,9 +206,12 @@ def build_model_card(
             for name, summary in operator.get_evaluation(number, timeout).items()
         },
         lineage=ranges[::-1],
-        blocks={
-            name: summarize_block(name, e.revision) for name, e in newest.manifest.blocks.items()
-        },
+        blocks={name: summarize_block(name, e) for name, e in newest.manifest.blocks.items()},
+        hyperparameters=value_ranges[::-1],
+        scripts=[
+            ScriptSummary(digest, len(n), n.total(), sorted(n) if has_site_names else [])
+            for digest, n in script_counts.items()
+        ],
         lost_versions=sorted(lost_numbers),
         untrained_blocks=list_untrained_blocks(
             operator, operator.fetch_layout(timeout), newest, timeout

@@ -52,6 +52,7 @@ from blockfed.protocol.operators import (
     VersionNumber,
 )
 from blockfed.protocol.rpc import Call, Empty, Peer, Request, Role
+from blockfed.protocol.study import SET_FINISHED, FinishRequest
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
     CertificateAuthority,
@@ -179,6 +180,14 @@ class Operator(OperatorSession):
     def resume_rounds(self, timeout: float | None = None) -> None:
         """End a pause. An overdue round then closes."""
         self.call(SET_PAUSED, PauseRequest(is_paused=False), timeout)
+
+    def finish_study(self, timeout: float | None = None) -> int:
+        """Return the final version's number. After a timeout, the study still finishes."""
+        return self.run_coroutine(self._set_finished(True), timeout)
+
+    def resume_study(self, timeout: float | None = None) -> int:
+        """Undo the finish, and return the number of the version from which sites can train."""
+        return self.run_coroutine(self._set_finished(False), timeout)
 
     def set_weight_capacity(self, weight_capacity: float, timeout: float | None = None) -> None:
         """Change the scale of masked updates. It needs a pause, and no pending update."""
@@ -375,6 +384,16 @@ class Operator(OperatorSession):
             with suppress(TimeoutError):  # `list_actions` repeats the report
                 async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
                     await report_renewals(self._leader, [directory])
+
+    async def _set_finished(self, is_finished: bool) -> int:
+        latest = await self._leader.call(operators.GET_LATEST, Empty())
+        request, previous = FinishRequest(is_finished=is_finished, after=latest.number), None
+        while (progress := await self._leader.call(SET_FINISHED, request)).number is None:
+            if is_finished and progress.awaited_sites and progress != previous:
+                message = "rounds continue until %s have resent their confirmed updates"
+                logger.warning(message, format_names(progress.awaited_sites))
+            previous = progress
+        return progress.number
 
     async def _poll_progress(self, endpoint: Call[Request, Progress], request: Request) -> int:
         while (number := (await self._leader.call(endpoint, request)).number) is None:

@@ -16,6 +16,7 @@ class RefusalReason(StrEnum):
     BASE_ROLLED_BACK = "base_rolled_back"
     STALE_BASE_VERSION = "stale_base_version"
     DUPLICATE_UPDATE = "duplicate_update"
+    STUDY_FINISHED = "study_finished"
     NON_FINITE_VALUE = "non_finite_value"
     SCHEMA_MISMATCH = "schema_mismatch"
     BLOCK_NOT_PERMITTED = "block_not_permitted"

@@ -8,6 +8,7 @@ from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Call, Empty, Role
+from blockfed.protocol.study import SiteError
 
 
 class BlockStatus(Record):
@@ -50,6 +51,9 @@ class ClusterStatus(Record):
     waiting_for: str | None = None  # what the commit waits for; None until the round is due
     overdue_seconds: float | None = None  # None unless the commit takes longer than it should
     is_paused: bool
+    is_finished: bool = False
+    finish_reason: str | None = None  # also while the final version is not yet committed
+    site_errors: dict[str, SiteError] = {}  # by site that has not trained since
     is_sealed: bool = False  # with secure aggregation: the round commits even during a pause
     settings: Settings
     site_count: int

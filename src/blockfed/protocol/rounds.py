@@ -23,6 +23,7 @@ class RoundStatus(Record):
     min_base_version: Count  # the last rollback's version
     max_local_epochs: dict[str, PositiveNumber] = {}  # by block, if it has a limit
     ingest_seconds: FiniteFloat = 0  # that the workers need to receive every site's update
+    is_finished: bool = False  # implies `is_paused`, which is all that a site of 0.3.1 reads
 
 
 GET_ROUND = Call("/v1/round", {Role.SITE, Role.OPERATOR}, RoundRequest, RoundStatus)

@@ -86,6 +86,8 @@ class Declaration(Record):
     unchanged_mask: Annotated[
         str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=1 << 16), OMIT_IF_EMPTY
     ] = ""
+    # From feature level 4: the SHA-256 of the site's training script, by the site's own claim.
+    script_digest: Annotated[Digest | None, OMIT_IF_EMPTY] = None
     # Only a masked update has these four. The L2 norms are unweighted, by block.
     envelope: Annotated[Envelope | None, OMIT_IF_EMPTY] = None
     norms: Annotated[Norms, OMIT_IF_EMPTY] = EMPTY_DICT
@@ -237,6 +239,7 @@ class RoutingReply(Record):
 
     # The caller refuses a server with one of these credentials.
     revoked_node_ids: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
+    is_paused: Annotated[bool, OMIT_IF_EMPTY] = False  # so that a waiting site can log the cause
 
 
 class UpdateStatus(RoutingReply):

@@ -28,6 +28,7 @@ from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
 from blockfed.site.submission.delivery import PendingUpdate
+from blockfed.site.training_script import TrainingScript, compute_script_digest
 
 LOCK_CANCELLATION_INTERVAL_SECONDS = 0.2
 TRANSFER_THREAD_COUNT = 4
@@ -74,15 +75,21 @@ class Client(VersionReader):
 
     Opening a client resumes the updates that an earlier process left in the site's outbox.
     Closing it, or the interpreter's exit, persists an accepted update in the cluster.
+    Updates have the digest of the file `training_script`: by default the main one, if False none.
     """
 
     def __init__(
-        self, site_directory: str | os.PathLike[str], *, exit_timeout: float | None = None
+        self,
+        site_directory: str | os.PathLike[str],
+        *,
+        exit_timeout: float | None = None,
+        training_script: TrainingScript = None,
     ) -> None:
+        script_digest = compute_script_digest(training_script)
         super().__init__(site_directory)
         # It limits the persistence at the interpreter's exit. A thread cannot wait for longer.
         self._exit_timeout = exit_timeout and min(exit_timeout, threading.TIMEOUT_MAX)
-        self._site = Site(self.directory, self._leader, self._start_threads)
+        self._site = Site(self.directory, self._leader, self._start_threads, script_digest)
         self._close_lock = threading.RLock()
         self.run_coroutine(self._site.resume_updates(), None)
         exit_handlers.add(self)

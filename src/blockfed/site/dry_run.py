@@ -20,6 +20,7 @@ from blockfed.site.privacy.policy import read_policy
 from blockfed.site.submission.egress import EgressGuard, compute_payload_digest
 from blockfed.site.submission.outbox import Outbox
 from blockfed.site.submission.update_builder import UpdateBuilder
+from blockfed.site.training_script import TrainingScript, compute_script_digest
 from blockfed.site.updates.precision import list_precisions
 from blockfed.site.updates.tensor_summary import TensorSummary, summarize_tensors
 from blockfed.storage.temporary_directory import create_temporary_directory
@@ -54,6 +55,8 @@ class UpdatePreview(Record):
             f"Step count: {declaration.step_count or 'none'}",
             f"Metrics: {format_values(declaration.metrics)}",
         ]
+        if declaration.script_digest:
+            lines.append(f"Script digest: {declaration.script_digest}")
         if self.spent_epsilon is not None:
             lines.append(f"Spent epsilon, including these steps: {self.spent_epsilon:.3f}")
         if self.payload_digest is None:
@@ -70,7 +73,10 @@ class UpdatePreview(Record):
 class DryRun:
     """The offline counterpart of `Client`. It opens no socket, and neither logs nor queues."""
 
-    def __init__(self, site_directory: str | os.PathLike[str]) -> None:
+    def __init__(
+        self, site_directory: str | os.PathLike[str], *, training_script: TrainingScript = None
+    ) -> None:
+        self._script_digest = compute_script_digest(training_script)
         self.directory = Path(site_directory).absolute()
         read_policy(self.directory)  # an invalid file raises before any training
         if (profile := read_pinned_profile(self.directory)) is None:
@@ -122,6 +128,7 @@ class DryRun:
             lookup_tables,
             step_count,
             trained_counts,
+            self._script_digest,
         )
         # A client would recover a draft in the site's own outbox, and send it.
         with create_temporary_directory(self.directory) as directory:

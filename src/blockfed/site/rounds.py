@@ -1,6 +1,7 @@
 """The open round on a site's own clock, and the latest safe time to start an update."""
 
 import contextlib
+import logging
 import random
 import time
 from collections.abc import Iterable
@@ -17,6 +18,8 @@ MAX_BLOCKING_FRACTION = 1 / 3  # for a site that cannot train while it uploads
 MAX_STAGGER_FRACTION = 0.6  # of the round's duration; downloads need the rest
 ESTIMATE_DECAY = 0.7  # per update, after a slow one
 ESTIMATE_FILE_NAME = "upload-seconds"
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,20 @@ class RoundInfo:
 async def fetch_round_info(leader: LeaderClient, after: int | None) -> RoundInfo:
     request = RoundRequest(after=after, poll_seconds=leader.poll_seconds)
     return RoundInfo(await leader.call(GET_ROUND, request), time.monotonic())
+
+
+class PauseLog:
+    """Logs the start and the end of each pause once."""
+
+    def __init__(self) -> None:
+        self._is_paused = False
+
+    def record_state(self, is_paused: bool) -> None:
+        if is_paused and not self._is_paused:
+            logger.warning("the operator has paused the rounds; updates count after the pause")
+        elif self._is_paused and not is_paused:
+            logger.info("the operator has resumed the rounds")
+        self._is_paused = is_paused
 
 
 class UploadTimer:

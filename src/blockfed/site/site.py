@@ -33,6 +33,7 @@ from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.masking import fetch_masking_parameters
 from blockfed.site.privacy.policy import PolicyError, read_policy, write_default_policy
+from blockfed.site.rounds import PauseLog
 from blockfed.site.submission.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.submission.egress import EgressGuard
@@ -54,10 +55,13 @@ class Site:
         directory: Path,
         leader: LeaderClient,
         on_layout: Callable[[Layout], None] = lambda _: None,
+        script_digest: str | None = None,
     ) -> None:
+        self._script_digest = script_digest
         self._directory = directory
         self._leader = leader
         leader.attestation = read_attestation(directory)
+        leader.on_pause_state = PauseLog().record_state
         self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
         self._egress = EgressGuard(directory)
@@ -221,6 +225,7 @@ class Site:
             lookup_tables,
             step_count,
             trained_counts,
+            self._script_digest,
         )
         masking = await run_until_cancelled(self._prepare_privacy(profile), is_cancelled)
         if masking:

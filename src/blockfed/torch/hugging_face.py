@@ -57,6 +57,7 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
     ) -> None:
         self.on_substep_end(args, state)  # the Trainer omits it for a step's last batch
         self.finish_step()
+        control.should_training_stop |= self.is_finished
         self.on_epoch_end(args, state, control)
 
     def on_epoch_end(

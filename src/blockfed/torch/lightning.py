@@ -86,6 +86,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
             self._step_count = step_count
             self.record_metrics(trainer.callback_metrics)
             self.finish_step(self._sum_step_examples(trainer) if self._count_examples else None)
+        trainer.should_stop |= self.is_finished
         if _is_validation_due(trainer):
             self.copy_unchanged_progress()
 

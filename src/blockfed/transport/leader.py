@@ -10,6 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.relay import RELAY
+from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role, replace_addresses
 from blockfed.protocol.sites import POLL_SECONDS, RoutingReply, VersionOffer
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
@@ -48,6 +49,7 @@ class LeaderClient:
         self.poll_seconds: float = POLL_SECONDS  # as last recommended by the leader
         self.attestation: Attestation | None = None  # of the highest version that a site has seen
         self.on_announcement: Callable[[str], None] = lambda _: None  # gets its digest
+        self.on_pause_state: Callable[[bool], None] = lambda _: None
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
         self._outage_log = outage_log or OutageLog()
@@ -130,6 +132,10 @@ class LeaderClient:
                 else:
                     self._errors.clear()
                     self._outage_log.record_success()
+                    if isinstance(reply, RoutingReply):
+                        self.on_pause_state(reply.is_paused)
+                    elif isinstance(reply, RoundStatus):
+                        self.on_pause_state(reply.is_paused and not reply.is_finished)
                     if isinstance(reply, RoutingReply) and isinstance(self.network, HttpNetwork):
                         self.network.revoked_servers.credential_ids.update(reply.revoked_node_ids)
                     return reply

@@ -18,6 +18,7 @@ from blockfed.model.capacity import (
     find_capacity_fault,
 )
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
+from blockfed.model.hyperparameters import Hyperparameters
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
@@ -92,7 +93,8 @@ def initialize_federation(
 
     with create_directory_atomically(directory) as draft:
         first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
-        record = _store_initial_version(layout, model, first_replica / nodes.DATA_DIRECTORY_NAME)
+        data_directory = first_replica / nodes.DATA_DIRECTORY_NAME
+        record = _store_initial_version(layout, model, config.hyperparameters, data_directory)
         federation = Federation(
             name=config.name,
             encoded_schema=layout.schema.model_dump_json(),
@@ -166,7 +168,7 @@ def _write_node_files(
 
 
 def _store_initial_version(
-    layout: Layout, model: Checkpoint, data_directory: Path
+    layout: Layout, model: Checkpoint, hyperparameters: Hyperparameters, data_directory: Path
 ) -> VersionRecord:
     """Store version 0 as a candidate. The other replicas copy it when they vote for it."""
     chunk_store = ChunkStore(data_directory / "chunks")
@@ -189,6 +191,8 @@ def _store_initial_version(
     }
     chunk_store.sync_chunks()
     schema_digest = compute_digest(layout.schema.encode())
-    record = VersionRecord.build(None, schema_digest, entries, Ledger(), time.time())
+    record = VersionRecord.build(
+        None, schema_digest, entries, Ledger(), time.time(), hyperparameters=hyperparameters
+    )
     RecordStore(data_directory).write_candidate(record)
     return record

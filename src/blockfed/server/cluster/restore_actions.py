@@ -16,7 +16,9 @@ from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
 from blockfed.server.coordinator.records import (
     CAPACITY_COMMAND,
     EXTEND_COMMAND,
+    FINISH_COMMAND,
     RENEWAL_COMMAND,
+    RESUME_COMMAND,
     SITE_PREFIX,
     STATE_KEY,
     WEIGHT_CAPACITY_KEY,
@@ -105,6 +107,8 @@ class ActionReplay:
             state = state.replace(announcement=state.announcement.replace(replicas=replicas))
         elif command in ("restore", "version accept-loss"):
             state = state.mark_lost_versions(arguments["highest_number"])
+        elif command in (FINISH_COMMAND, RESUME_COMMAND):
+            state = state.set_finished(command == FINISH_COMMAND)
         elif command == CAPACITY_COMMAND:
             capacity = WeightCapacity(value=arguments["weight_capacity"])
             self.changed_values[WEIGHT_CAPACITY_KEY] = capacity.model_dump_json()

@@ -40,6 +40,8 @@ from blockfed.server.metadata.leadership import Leadership
 TICK_SECONDS = 0.25  # the longest wait of a control loop for its signal
 REDECLARATION_SECONDS = 5  # for sites to find a new leader
 # Each completion costs a command to every worker. An acceptance restores the site's burst.
+ERROR_BURST = 10
+ERRORS_PER_SECOND = 0.01
 LEASE_BURST = 100
 LEASES_PER_SECOND = 2
 COMPLETION_BURST = 16
@@ -81,6 +83,7 @@ class LeaderContext(LeaderTerm):
             "completions", COMPLETION_BURST, COMPLETIONS_PER_SECOND
         )
         self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
+        self.error_limiter = RateLimiter("error reports", ERROR_BURST, ERRORS_PER_SECOND)
         self.vote_monitor = VoteMonitor()
         self.lease_writer = LeaseWriter(state_store)
         self.schedule = self.build_schedule()

@@ -11,7 +11,7 @@ from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
-from blockfed.model.manifest import Manifest, VersionId
+from blockfed.model.manifest import FinishReason, Manifest, VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Record
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.announcements import Announcement
@@ -20,6 +20,7 @@ from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME, RegionChoice
 from blockfed.protocol.sites import Declaration, Refusal, SequenceId
+from blockfed.protocol.study import SiteError
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
 
 STATE_KEY = "state"  # ClusterState
@@ -44,6 +45,8 @@ SECONDS_PER_DAY = 86_400
 RENEWAL_COMMAND = "certificate renew"  # in the audit log
 EXTEND_COMMAND = "model extend"
 CAPACITY_COMMAND = "round set-capacity"
+FINISH_COMMAND = "study finish"
+RESUME_COMMAND = "study resume"
 
 
 class BatchRecord(Record):
@@ -113,6 +116,11 @@ class ClusterState(_StateHeader):
     settings: Settings
     grant_key: str
     is_paused: bool = False
+    # These four need feature level 4. A round closes early to give the latest version this reason.
+    finish_reason: Annotated[str | None, OMIT_IF_EMPTY] = None
+    resumed_number: Annotated[int, OMIT_IF_EMPTY] = 0  # the latest version at `study resume`
+    started_at: Annotated[float | None, OMIT_IF_EMPTY] = None  # Unix time, for `max_hours`
+    site_errors: Annotated[dict[str, SiteError], OMIT_IF_EMPTY] = {}  # by site, the newest last
     min_base_version: int = 0  # the last rollback's version
     # By upload encoding that the operator has removed: the latest version at that time.
     removed_encodings: Annotated[dict[Encoding, int], OMIT_IF_EMPTY] = {}
@@ -170,6 +178,22 @@ class ClusterState(_StateHeader):
     def raise_feature_level(self, level: int = MIN_PROTOCOL_VERSION) -> Self:
         """The default needs no check of the nodes, because this release refuses all older ones."""
         return self.replace(feature_level=max(self.feature_level, level))
+
+    def require_feature_level(self, level: int, feature: str) -> None:
+        if self.feature_level < level:
+            detail = (
+                f"{feature} needs feature level {level}, and the cluster has {self.feature_level}; "
+                "upgrade every server first"
+            )
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+
+    def set_finished(self, is_finished: bool) -> Self:
+        """Apply `study finish` or `study resume`. Each needs a commit, and so ends a pause."""
+        if is_finished == bool(self.finish_reason):
+            return self.replace(is_paused=False)
+        if is_finished:
+            return self.replace(finish_reason=FinishReason.COMMAND, is_paused=False)
+        return self.replace(finish_reason=None, resumed_number=self.latest.number, is_paused=False)
 
     def set_version_name(self, name: str, number: int | None) -> Self:
         """Return the state in which `name` is that of version `number`, or of none."""
@@ -246,8 +270,11 @@ class ClusterState(_StateHeader):
         # A copy that only skips a lost number must not be served in place of the lost version.
         is_skipped = version.number < self._first_number_after_loss
         new_days = {} if is_skipped else {int(now // SECONDS_PER_DAY): version.number}
+        is_round = not (is_rollback or manifest.new_extension)  # others repeat the parent's reason
         return self.replace(
             latest=version,
+            finish_reason=(is_round and manifest.finish_reason) or self.finish_reason,
+            started_at=self.started_at or (now if self.feature_level >= 4 else None),
             deadline=now - overdue_seconds + rounds.duration_seconds,
             min_base_version=version.number if is_rollback else self.min_base_version,
             voided_sites=(),

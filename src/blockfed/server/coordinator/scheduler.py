@@ -31,6 +31,7 @@ from blockfed.server.coordinator.rules.uploads import (
     claim_uploads,
     select_batch,
 )
+from blockfed.server.coordinator.state.stopping import is_transition_due
 from blockfed.server.coordinator.updates.batch import run_batch
 from blockfed.server.coordinator.updates.compaction import run_compactions
 from blockfed.server.coordinator.updates.prepare import resume_uploads
@@ -191,7 +192,7 @@ class RoundScheduler:
 
     async def _commit_round(self, assignment: Assignment) -> None:
         context, state_store, sealed = self._context, self._context.state_store, self._seal_round()
-        sites = set(sealed.round.updates)
+        sites, finish_reason = set(sealed.round.updates), state_store.state.finish_reason
         if sealed.round.is_sealed:  # the blocks of a member that is already revoked are held
             sites &= state_store.sites.keys()
 
@@ -203,6 +204,7 @@ class RoundScheduler:
                 and list_reset_blocks(state_store.actions) == sealed.reset_blocks
                 and self._get_cutoff(get_monotonic_time()) is not None
                 and sites <= state_store.sites.keys()
+                and state_store.state.finish_reason == finish_reason
                 and not any(
                     worker.credential_id in revoked_credentials
                     for worker in assignment.placement.workers
@@ -216,7 +218,13 @@ class RoundScheduler:
         for block, outliers in sealed.outlier_sites.items():
             logger.warning("the guard holds block %s because of %s", block, format_names(outliers))
         candidate = await self._finalize_round(assignment, sealed)
-        await commit_candidate(context, candidate, is_still_valid)
+
+        def may_publish() -> bool:
+            """No round follows a final version, to count an update that was persisted meanwhile."""
+            is_final = candidate.manifest.finish_reason is not None
+            return is_still_valid() and not (is_final and state_store.list_awaited_sites())
+
+        await commit_candidate(context, candidate, may_publish)
 
     async def _finalize_round(self, assignment: Assignment, sealed: RoundSnapshot) -> VersionRecord:
         context = self._context
@@ -229,8 +237,8 @@ class RoundScheduler:
 
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store
-        accepted_sites, is_paused = state_store.round.updates, state_store.state.is_paused
-        is_complete = (
+        accepted_sites, is_paused = state_store.round.updates, state_store.is_idle
+        is_complete = is_transition_due(state_store) or (
             state_store.state.settings.rounds.close_when_complete
             and 0 < len(state_store.training_sites) <= len(accepted_sites)
             and accepted_sites.keys() >= state_store.training_sites
@@ -332,7 +340,7 @@ class RoundScheduler:
         """Throttle readers if the deadline passes during a fold, which blocks the next step."""
         context = self._context
         is_late = context.group.open_batch_id and get_monotonic_time() >= context.schedule.deadline
-        if is_late and not context.state_store.state.is_paused:
+        if is_late and not context.state_store.is_idle:
             context.set_closing(True)
 
     def _admit_uploads(self, assignment: Assignment) -> None:

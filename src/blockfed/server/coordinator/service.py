@@ -19,6 +19,7 @@ from blockfed.protocol.replicas import PROBE_WORKERS, VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.study import REPORT_ERROR, SET_FINISHED
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_version
 from blockfed.protocol.witnesses import Attestation, WitnessReport
@@ -124,6 +125,8 @@ class Coordinator:
         self.add_route(router, CHECK_EXTENSION, api.commits.check_extension)
         self.add_route(router, EXTEND_MODEL, api.commits.extend_model)
         self.add_route(router, control.SET_PAUSED, api.control.set_paused)
+        self.add_route(router, SET_FINISHED, api.study.set_finished)
+        self.add_route(router, REPORT_ERROR, api.study.report_error)
         self.add_route(router, control.SET_PINNED, api.control.set_pinned)
         self.add_route(router, control.SET_VERSION_NAME, api.names.set_name)
         self.add_route(router, sites.GET_VERSION_NAMES, api.names.get_names)
@@ -157,6 +160,8 @@ class Coordinator:
                 context = await self._get_context()
                 _admit_release(context, peer)
                 reply = await handler(context, peer, request)
+                if isinstance(reply, sites.RoutingReply) and context.state_store.state.is_paused:
+                    reply = reply.replace(is_paused=True)
                 if isinstance(reply, sites.RoutingReply) and (
                     node_ids := self._revoked_nodes.list_node_ids(context.state_store)
                 ):
@@ -270,6 +275,7 @@ class Coordinator:
                     latest=record.id,
                     deadline=time.time() + settings.rounds.duration_seconds,
                     settings=settings,
+                    started_at=time.time(),
                     grant_key=generate_grant_key(),
                     oldest_recent_version=record.manifest.number,
                 )

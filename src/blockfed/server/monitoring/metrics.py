@@ -101,7 +101,9 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     seconds = get_overdue_seconds(context)
     overdue = {context.activity: seconds} if seconds else {"": 0.0}
     yield _build_gauges("round_overdue_seconds", "0 unless it is overdue.", "waiting_for", overdue)
-    yield _build_gauge("round_paused", "1 while rounds are paused.", state_store.state.is_paused)
+    yield _build_gauge(
+        "round_paused", "1 while rounds are paused or the study is finished.", state_store.is_idle
+    )
     yield _build_gauge("sites", "Enrolled sites.", len(state_store.sites))
     worker_count = (
         len(context.group.assignment.placement.workers) if context.group.assignment else 0

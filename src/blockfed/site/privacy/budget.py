@@ -232,11 +232,10 @@ class BudgetLedger:
         await asyncio.to_thread(self._merge_charges, stored, is_trusted)
 
     def _sign_charges(self) -> Charges:
-        names = read_policy(self.directory).allowed_telemetry
+        is_allowed = read_policy(self.directory).allows_telemetry("privacy_budget")
         with hold_file_lock(self._lock_path):
             key = BudgetKey(self.directory)
             charges = key.sign_charges(self.read_file().charges)
-        is_allowed = names is None or "privacy_budget" in names
         return charges if is_allowed else key.encrypt_charges(charges)
 
     def _merge_charges(self, charges: Charges, is_trusted: bool) -> None:

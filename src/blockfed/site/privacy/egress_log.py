@@ -34,7 +34,7 @@ class EgressLogError(BlockfedError):
 
 class EgressRecord(Record):
     time: datetime = Field(default_factory=lambda: datetime.now(UTC))
-    kind: Literal["update", "evaluation", "fault"]
+    kind: Literal["update", "evaluation", "fault", "error"]
     policy_digest: Digest  # the SHA-256 of `policy.toml`
     is_resumed: Annotated[bool, OMIT_IF_EMPTY] = False  # from an earlier process's outbox
     declaration: Annotated[Declaration | None, OMIT_IF_NONE] = None
@@ -42,6 +42,7 @@ class EgressRecord(Record):
     payload_digest: Annotated[Digest | None, OMIT_IF_NONE] = None
     evaluation: Annotated[EvaluationRequest | None, OMIT_IF_NONE] = None
     fault: Annotated[Refusal | None, OMIT_IF_NONE] = None
+    error_class: Annotated[str | None, OMIT_IF_NONE] = None
     epsilon: Annotated[float | None, OMIT_IF_NONE] = None  # spent so far, under a privacy budget
 
 

@@ -37,14 +37,15 @@ MARKER_FILE_NAME = "policy.required"
 # The staleness whose discount every policy allows for a masked update: the default max_staleness.
 ALLOWED_STALENESS = 12
 
-TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget"]
+TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget", "script_digest", "error_class"]
 
 # docs/privacy-officer.md repeats this text verbatim.
 EGRESS_STATEMENT = (
     "What leaves a hospital: for each shared block that it trained, the change of the parameters "
-    "and the values of the buffers; its counts of examples and steps; the metrics that it "
-    "reports; its duty cycle, link rate and any privacy budget; and its name, public key and "
-    "protocol messages. Records and private blocks are not sent, nor is the change of a known "
+    "and the values of the buffers; its counts of examples and steps; the metrics that it reports; "
+    "its duty cycle, link rate and any privacy budget; the SHA-256 digest of its training script; "
+    "the class name of an exception that ends a job, never its message; and its name, public key "
+    "and protocol messages. Records and private blocks are not sent, nor is the change of a known "
     "lookup table that its policy does not allow. Updates are computed from patient data and can "
     "reveal some of it: the servers see each update unless secure aggregation is on, and every "
     "member sees their weighted mean."
@@ -58,8 +59,8 @@ DEFAULT_POLICY = """\
 # allowed_blocks = ["trunk", "head"]
 # allowed_metrics = ["loss", "auc"]
 
-# The figures that this site sends for the operator's dashboard. The default is all three.
-# allowed_telemetry = ["duty_cycle", "link_rate", "privacy_budget"]
+# The figures that this site sends for the operator's monitoring. The default is all of them.
+# allowed_telemetry = ["duty_cycle", "link_rate", "privacy_budget", "script_digest", "error_class"]
 
 # No block or metric is sent that was computed from fewer examples. The default is 1.
 # min_example_count = 20
@@ -122,6 +123,9 @@ class SitePolicy(Record):
     weight_limit: PositiveNumber | None = None  # the limit that the servers relay is not signed
     differential_privacy: PrivacyBudget | None = None
 
+    def allows_telemetry(self, name: TelemetryName) -> bool:
+        return self.allowed_telemetry is None or name in self.allowed_telemetry
+
     def compute_weight_range(self, example_count: int) -> tuple[float, float]:
         """Return the lowest and the highest allowed weight of a block of a masked update."""
         limited_count = min(example_count, self.weight_limit or example_count)
@@ -175,6 +179,11 @@ class PolicyFile:
             self.refuse_egress(
                 f"the update has the blocks {names}",
                 "Give them an example count of 0, or add them to allowed_blocks",
+            )
+        if declaration.script_digest and not self.policy.allows_telemetry("script_digest"):
+            self.refuse_egress(
+                "the update has the digest of its training script",
+                "Submit it again, or add script_digest to allowed_telemetry",
             )
         self.check_metrics(declaration.metrics)
         self.check_counts(declaration.example_counts)

@@ -78,6 +78,14 @@ class EgressGuard:
         policy_file.check_declaration(declaration)
         self._append_record(policy_file, kind="fault", declaration=declaration, fault=fault)
 
+    def authorize_error(self, error_class: str) -> None:
+        policy_file = PolicyFile(self._directory)
+        if policy_file.policy.differential_privacy:
+            raise PolicyError("an error report would bypass the noise of differential privacy")
+        if not policy_file.policy.allows_telemetry("error_class"):
+            raise PolicyError("allowed_telemetry lacks error_class")
+        self._append_record(policy_file, kind="error", error_class=error_class)
+
     def authorize_evaluation(self, request: EvaluationRequest) -> EvaluationRequest:
         """Return the request to send, whose counts are rounded."""
         policy_file = PolicyFile(self._directory)
@@ -99,10 +107,9 @@ class EgressGuard:
 
     def is_rate_allowed(self) -> bool:
         try:
-            names = PolicyFile(self._directory).policy.allowed_telemetry
+            return PolicyFile(self._directory).policy.allows_telemetry("link_rate")
         except ConfigurationError:
             return False
-        return names is None or "link_rate" in names
 
     def build_telemetry(
         self, declaration: Declaration, duty_cycle: float | None, link_rate: float | None

@@ -180,6 +180,7 @@ class Outbox:
         is_size_fixed: bool = False,
         omitted_blocks: Collection[str] = (),
         changed_tables: tuple[str, ...] = (),
+        script_digest: str | None = None,
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored.
 
@@ -236,6 +237,7 @@ class Outbox:
                 b for b in encoder.buffer_only_blocks if b not in omitted_blocks
             ),
             encoding=encoder.encoding,
+            script_digest=script_digest,
         )
         if trained_counts is not None:
             declaration = declaration.replace(

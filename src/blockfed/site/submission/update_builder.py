@@ -44,6 +44,7 @@ class UpdateBuilder:
         lookup_tables: Collection[str],
         step_count: int | None,
         trained_counts: Mapping[str, int] | None,
+        script_digest: str | None,
     ) -> None:
         self._directory, self._profile, self._tensors = site_directory, profile, tensors
         self._buffer_only_blocks, self._lookup_tables = buffer_only_blocks, lookup_tables
@@ -58,6 +59,8 @@ class UpdateBuilder:
         self._example_counts = self._policy_file.policy.round_counts(example_counts)
         self._metrics = validate_metrics(metrics or {})
         self._step_count = validate_step_count(step_count)
+        is_allowed = self._policy_file.policy.allows_telemetry("script_digest")
+        self._script_digest = script_digest if is_allowed and profile.feature_level >= 4 else None
 
     def encode_update(
         self,
@@ -89,6 +92,7 @@ class UpdateBuilder:
                 is_size_fixed,
                 profile.frozen_blocks if sent_blocks else (),
                 changed_tables,
+                self._script_digest,
             )
 
         if masking is None:

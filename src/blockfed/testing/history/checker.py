@@ -20,6 +20,7 @@ from blockfed.testing.history.events import (
     Fetch,
     Scan,
 )
+from blockfed.testing.history.finishes import check_finishes
 from blockfed.testing.history.index import History, Violation
 from blockfed.testing.history.outcomes import check_outcomes
 from blockfed.testing.history.probe import Probe
@@ -58,6 +59,7 @@ def check_promises(history: History, contributions: Contributions) -> list[Viola
         *check_rounds(history, contributions),
         *check_isolations(history, contributions),
         *check_pauses(history),
+        *check_finishes(history),
         *check_outcomes(history, contributions),
         *check_acceptances(history),
         *check_exits(history),

@@ -204,6 +204,13 @@ class Pause(BaseEvent):
     number: int  # of that round, or else of the latest version at the start
 
 
+class Finish(BaseEvent):
+    """The operator was told that the study finished with version `number`."""
+
+    kind: Literal["finish"] = "finish"
+    number: int
+
+
 class Rollback(BaseEvent):
     kind: Literal["rollback"] = "rollback"
     target: int
@@ -278,6 +285,7 @@ Event = Annotated[
     | Threshold
     | SealedLoss
     | Pause
+    | Finish
     | Rollback
     | Extension
     | Isolation

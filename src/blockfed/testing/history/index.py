@@ -133,6 +133,12 @@ class History:
         later_names |= self._absent_blocks
         return [name for name in self.rules.block_names if name not in later_names]
 
+    def skip_rollbacks(self, number: int) -> int:
+        """Return the last version up to `number` that is no rollback."""
+        while number in self.rollbacks:
+            number -= 1
+        return number
+
     def is_stale(self, base_number: int, latest_number: int) -> bool:
         """Return whether the round after `latest_number` must refuse. Extensions do not count."""
         extension_count = sum(base_number < number <= latest_number for number in self.extensions)

@@ -8,6 +8,7 @@ from blockfed.testing.history.contributions import Contributions
 from blockfed.testing.history.events import (
     Accept,
     Fetch,
+    Finish,
     Outcome,
     Retry,
     Rollback,
@@ -85,6 +86,12 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
                 (rollback.number is None or rollback.number > update.base_version)
                 and not outcome.precedes(rollback)
                 for rollback in history.get_events(Rollback)
+            )
+        case RefusalReason.STUDY_FINISHED:
+            return any(
+                finish.number >= history.skip_rollbacks(update.base_version)
+                and not outcome.precedes(finish)
+                for finish in history.get_events(Finish)
             )
         case RefusalReason.DUPLICATE_UPDATE:
             return any(

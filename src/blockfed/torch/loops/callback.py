@@ -34,6 +34,7 @@ class ContinuousCallback:
     ) -> None:
         super().__init__()
         self.site: ContinuousSite | None = None  # while training runs
+        self.is_finished = False  # the study is, so the trainer must stop
         self._site_directory = Path(site_directory).resolve()
         self._arguments, self._options = (self._site_directory, example_counts), options
         self._select_module = select_module
@@ -54,6 +55,7 @@ class ContinuousCallback:
         block = join_continuously(module, *self._arguments, **self._options)
         with self._enter_site_call():
             self.site = self._block.enter_context(block)
+        self.is_finished = self.site.is_finished
         _open_callbacks[self._site_directory] = self
 
     def record_metrics(self, logged_values: Mapping[str, Any]) -> None:
@@ -73,10 +75,13 @@ class ContinuousCallback:
     def finish_step(self, example_count: StepExamples = None) -> None:
         """Without `example_count`, it is estimated from the batches in `batch_counter`."""
         assert self.site is not None, "start_training was not called"
+        if self.is_finished:  # a trainer may continue to its minimum of epochs
+            return
         if example_count is None:
             example_count = self.batch_counter.finish_step(self.site.example_counts)
         with self._enter_site_call():
             self.site.finish_step(example_count=example_count)
+        self.is_finished = self.site.is_finished
 
     def copy_unchanged_progress(self) -> None:
         """Like `copy_progress`, for a hook that may follow another callback's swap of weights."""

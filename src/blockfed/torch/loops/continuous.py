@@ -6,12 +6,13 @@ import sys
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
-from typing import SupportsFloat
+from typing import Any, SupportsFloat
 
 from torch import nn
 
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
+from blockfed.site.training_script import TrainingScript
 from blockfed.site.updates.counts import validate_count
 from blockfed.torch.declarations.declaration import AmbiguousTrainingError
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
@@ -38,6 +39,10 @@ VersionCallback = Callable[["ContinuousSite"], object]
 logger = logging.getLogger(__name__)
 
 
+class _StudyFinished(BaseException):
+    """Leaves a block that ignores `is_finished`, past the program's `except Exception`."""
+
+
 @contextlib.contextmanager
 def join_continuously(
     model: nn.Module,
@@ -48,6 +53,7 @@ def join_continuously(
     on_version: VersionCallback | None = None,
     timeout: float | None = None,
     unchecked_tensors: Collection[str] = (),
+    training_script: TrainingScript = None,
 ) -> Iterator["ContinuousSite"]:
     """Load the latest version into `model`, and yield a site that exchanges updates as it trains.
 
@@ -55,11 +61,14 @@ def join_continuously(
     sooner, and carries at most as many again. `on_version(site)` is called with each new version
     loaded whole. Every rank of a process group must enter the block and call `finish_step`.
 
+    Once the study is finished, `on_version` gets the final version and `site.is_finished` is true.
+    If the program trains on, the next `finish_step` leaves the block, without an error.
+
     Leaving the block submits the remaining progress, or saves it for the site's next job if an
     update is pending. So do SIGTERM, Ctrl-C and `sys.exit`, if the parameters are those of the last
     `finish_step`, or after `copy_progress`. `timeout` limits each wait on entry, and the waits of
     the exit in total. `unchecked_tensors` has glob patterns of parameters that the check for stale
-    weights skips.
+    weights skips. `training_script` is as in `Client`.
     """
     if steps_per_round is not None and not validate_count("steps_per_round", steps_per_round):
         raise ValueError(f"{steps_per_round=} must be positive")
@@ -74,10 +83,15 @@ def join_continuously(
     def end_at_exit() -> None:
         site._end_early(getattr(sys, "last_value", None) or SystemExit())  # an uncaught exception
 
-    with termination.watch_loop(end_at_exit, runner.ranks.has_peers), runner.resources:
+    with (
+        runner.report_errors(),
+        termination.watch_loop(end_at_exit, runner.ranks.has_peers),
+        runner.resources,
+    ):
         try:
-            site._start(site_directory, steps_per_round, unchecked_tensors)
-            yield site
+            site._start(site_directory, steps_per_round, unchecked_tensors, training_script)
+            with contextlib.suppress(_StudyFinished):
+                yield site
             site._finish()
         except BaseException as error:
             site._end_early(error)
@@ -109,8 +123,29 @@ class ContinuousSite:
         self._is_running = False  # from the end of the entry until the last submission
         self._is_consistent = True  # False in a merge or snapshot, and after its interruption
         self._holds_whole_version = False
+        self._has_final_step = False  # a `finish_step` has returned with `is_finished`
         self._is_exit_shared = False  # every rank leaves the block after the same step
         self._exit_started_at: float | None = None
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether `base_version` is the study's final version. No further step is sent."""
+        return self._runner.is_finished
+
+    @property
+    def is_paused(self) -> bool:
+        """Whether the rounds are paused, as of a few seconds ago. Every rank must read it."""
+        return self._ranks.run_on_owner(lambda: self._merger.poll_round().status.is_paused)
+
+    @property
+    def hyperparameters(self) -> Mapping[str, Any]:
+        """The operator's values in version `base_version`."""
+        return self._runner.hyperparameters
+
+    @property
+    def block_round_counts(self) -> Mapping[str, int]:
+        """By block: the rounds in which it advanced, up to version `base_version`."""
+        return self._runner.block_round_counts
 
     @property
     def limited_blocks(self) -> frozenset[str]:
@@ -139,6 +174,12 @@ class ContinuousSite:
             )
         started_at = time.monotonic()
         self._runner.finish_step()
+        if self.is_finished:
+            termination.finish_step(started_at - self._step_started_at)
+            if self._has_final_step:
+                raise _StudyFinished
+            self._has_final_step = True
+            return
         step_counts = convert_step_examples(example_count, self.example_counts)
         self._is_ready = False
         self.record_metrics(metrics or {})
@@ -153,6 +194,7 @@ class ContinuousSite:
             self._runner.record_boundary()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
+        self._has_final_step = self.is_finished
 
     @termination.defer_exit()
     def copy_progress(self) -> None:
@@ -217,7 +259,11 @@ class ContinuousSite:
 
     @use_training_mode
     def _start(
-        self, directory: str | Path, steps_per_round: int | None, unchecked_tensors: Collection[str]
+        self,
+        directory: str | Path,
+        steps_per_round: int | None,
+        unchecked_tensors: Collection[str],
+        training_script: TrainingScript,
     ) -> None:
         runner, resources = self._runner, self._runner.resources
         resources.callback(setattr, self, "_is_ready", False)
@@ -225,7 +271,8 @@ class ContinuousSite:
         after_client = resources.enter_context(contextlib.ExitStack())
 
         def open_client() -> Client:
-            resources.callback(self._close_client, client := Client(directory))
+            client = Client(directory, training_script=training_script)
+            resources.callback(self._close_client, client)
             return client
 
         def create_progress(session: SiteSession) -> SnapshotProgress:
@@ -241,7 +288,8 @@ class ContinuousSite:
         self._load_version()
         blocks = runner.parameter_blocks
         resources.enter_context(mask_steps(self._model, blocks, lambda: runner.limited_blocks))
-        self._ranks.run_on_owner(lambda: runner.progress.await_resumed_updates())
+        if not self.is_finished:
+            self._ranks.run_on_owner(lambda: runner.progress.await_resumed_updates())
         self._step_started_at, self._is_ready = time.monotonic(), True
         self._is_running = True
         observe_step_starts(termination)
@@ -258,8 +306,10 @@ class ContinuousSite:
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
         with self._runner.modes.enter_load_modes(self._ranks):
             self._gather_counted_state()
-            if self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
+            if not self.is_finished and self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
                 self._merge_version()
+            if self.is_finished:
+                self._load_whole_version()
             self._ranks.run_on_owner(self._submit_progress)
             self._is_running = False
             self._ranks.wait_on_owner(self._save_and_close)
@@ -301,7 +351,9 @@ class ContinuousSite:
 
     def _submit_progress(self) -> None:
         progress = self._runner.progress
-        if not progress.transfer and (progress.step_count or progress.record.blocks):
+        if not (self.is_finished or progress.transfer) and (
+            progress.step_count or progress.record.blocks
+        ):
             self._start_update()
 
     def _submit_and_close(self, drop_reason: str | None) -> None:
@@ -320,7 +372,8 @@ class ContinuousSite:
         seconds = EXIT_SILENCE_SECONDS if timeout is None else min(timeout, EXIT_SILENCE_SECONDS)
         try:
             # First, because a scheduler may kill the job in the wait.
-            self._runner.progress.save_module(seconds)
+            if not self.is_finished:
+                self._runner.progress.save_module(seconds)
         finally:
             self._runner.progress.save_at_exit()
             self._merger.wait_for_uploads(self._compute_exit_timeout())
@@ -362,10 +415,15 @@ class ContinuousSite:
         self.base_version, self.frozen_blocks = runner.base_version, runner.frozen_blocks
         if self._on_version:
             with preserve_training_state(self._model):
-                runner.load_values(lambda: runner.progress.load_base(with_progress=False))
+                self._load_whole_version()
                 self._holds_whole_version = True
                 with termination.defer_exit(False):  # it may outlast the scheduler's wait
                     self._on_version(self)
             self._holds_whole_version = False
         runner.load_values(lambda: runner.progress.load_base(with_progress=True))
+        if self.is_finished:  # the exit saves the merged progress, for a resumed study
+            self._load_whole_version()
         runner.modes.record_load()
+
+    def _load_whole_version(self) -> None:
+        self._runner.load_values(lambda: self._runner.progress.load_base(with_progress=False))

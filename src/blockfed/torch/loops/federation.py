@@ -9,7 +9,7 @@ import time
 from collections.abc import Collection, Generator, Mapping
 from dataclasses import replace
 from pathlib import Path
-from typing import SupportsFloat
+from typing import Any, SupportsFloat
 
 from torch import nn
 
@@ -18,6 +18,7 @@ from blockfed.model.schema import TensorKind
 from blockfed.site.client import Client, Submission
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.site.submission.cancellation import UpdateCancelledError
+from blockfed.site.training_script import TrainingScript
 from blockfed.site.updates.counts import list_explicit_blocks, validate_step_count
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
 from blockfed.torch.loops.failed_runs import end_failed_run
@@ -61,6 +62,7 @@ def join_federation(
     round_count: int | None = None,
     timeout: float | None = None,
     unchecked_tensors: Collection[str] = (),
+    training_script: TrainingScript = None,
 ) -> Generator["TrainingRound", None, None]:
     """Load each new version into `model`, in place, and yield a round in which to train it.
 
@@ -69,10 +71,14 @@ def join_federation(
     resent on request while the process lives, and after that from the outbox at the next start.
     The site's next job resumes held blocks, and a round's training that a signal interrupted.
 
+    Once the study is finished, the loop yields a last round with `is_finished`, in which to
+    evaluate the final version, and ends with that version loaded.
+
     Each wait for the cluster retries through outages, and raises TimeoutError after `timeout`
     seconds. That includes the wait for a round to close.
 
     `unchecked_tensors` has glob patterns of parameters that the check for stale weights skips.
+    `training_script` is as in `Client`.
 
     In a process group, as under DDP or FSDP2, every rank runs the loop and makes each call in it.
     """
@@ -83,7 +89,9 @@ def join_federation(
     is_alone = not (is_sharded_module(model) or (group and wait_for_ranks(group, site_directory)))
     ranks = RankGroup(model, has_long_waits=True, is_alone=is_alone)
     runner: RoundRunner[SiteProgress] = RoundRunner(model, site_directory, ranks)
-    rounds = _run_rounds(runner, site_directory, round_count, timeout, unchecked_tensors)
+    rounds = _run_rounds(
+        runner, site_directory, round_count, timeout, unchecked_tensors, training_script
+    )
     if group and is_alone:
         rounds = run_single_rank(model, group, rounds)
     yield from advance_in_training_mode(model, rounds)
@@ -95,11 +103,12 @@ def _run_rounds(
     round_count: int | None,
     timeout: float | None,
     unchecked_tensors: Collection[str],
+    training_script: TrainingScript,
 ) -> Generator["TrainingRound", None, None]:
     training_round: TrainingRound | None = None
 
     def open_client() -> Client:
-        client = Client(site_directory, exit_timeout=timeout)
+        client = Client(site_directory, exit_timeout=timeout, training_script=training_script)
         runner.resources.callback(_close_when_final, client, timeout)
         return client
 
@@ -110,7 +119,11 @@ def _run_rounds(
             logger.warning("the privacy budget is spent, so this site starts no further round")
         return is_spent
 
-    with termination.watch_loop(runner.resources.close), runner.resources as resources:
+    with (
+        runner.report_errors(),
+        termination.watch_loop(runner.resources.close),
+        runner.resources as resources,
+    ):
         runner.connect_to_cluster(open_client, SiteProgress, timeout, unchecked_tensors)
         resources.callback(lambda: training_round and training_round._end_after_interruption())
         for _ in itertools.count() if round_count is None else range(round_count):
@@ -126,6 +139,8 @@ def _run_rounds(
             with mask_steps(runner.model, blocks, training_round._get_masked_blocks):
                 yield training_round
             training_round._end_round()
+            if training_round.is_finished:
+                break
         _load_version(runner, None)
 
 
@@ -154,12 +169,15 @@ class TrainingRound:
     def __init__(self, runner: RoundRunner[SiteProgress]) -> None:
         self.base_version: int = runner.base_version
         self.frozen_blocks = runner.frozen_blocks  # `submit` omits them
+        self.hyperparameters: Mapping[str, Any] = runner.hyperparameters  # as in `Version`
+        self.block_round_counts: Mapping[str, int] = runner.block_round_counts  # likewise
+        self.is_finished = runner.is_finished  # evaluate the model; `submit` sends nothing
         self.declared_counts: dict[str, int] = {}  # by block; set by `submit`
         self._runner, self._model, self._ranks = runner, runner.model, runner.ranks
         self._has_submitted = self._has_ended = False  # on every rank, unlike the next four
         self._submission: Submission | None = None  # once accepted
         self._has_upload = False  # an update has entered the outbox, and was not refused
-        self._has_offered_training = self._has_completed_submit = False
+        self._has_offered_training = self._has_completed_submit = self.is_finished
         self._limit_edits = EditLog(runner.model)
         self._steps = RoundSteps(runner)
         runner.modes.record_load()
@@ -174,9 +192,16 @@ class TrainingRound:
     @property
     def seconds_left(self) -> float:
         """The time until `submit` must be called to meet the deadline. Does not use the network."""
+        if self.is_finished:
+            return 0
         return self._ranks.run_on_owner(
             lambda: self._timer.compute_seconds_left(self._info, self.base_version)
         )
+
+    @property
+    def is_paused(self) -> bool:
+        """Whether the operator had paused the rounds when this one started."""
+        return self._ranks.run_on_owner(lambda: self._info.status.is_paused)
 
     @property
     def limited_blocks(self) -> frozenset[str]:
@@ -356,6 +381,8 @@ class TrainingRound:
         metrics: Mapping[str, SupportsFloat],
         step_count: int | None,
     ) -> None:
+        if self.is_finished:
+            return
         progress, started_at = self._runner.progress, time.monotonic()
         session, record, examples = progress.session, progress.record, progress.limiter.examples
         step_count = self._steps.step_count if step_count is None else int(step_count)

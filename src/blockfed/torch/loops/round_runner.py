@@ -2,14 +2,15 @@
 
 import contextlib
 import logging
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from pathlib import Path
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 from torch import nn
 
 from blockfed.errors import ConfigurationError
 from blockfed.site.client import Client
+from blockfed.site.error_reports import job_errors
 from blockfed.torch.boundaries.boundary import Boundary, find_private_paths
 from blockfed.torch.boundaries.optimizer_modes import OptimizerModes
 from blockfed.torch.declarations.declaration import BlockSelector
@@ -36,6 +37,10 @@ class RoundRunner(Generic[Progress]):
     def __init__(self, model: nn.Module, site_directory: str | Path, ranks: RankGroup) -> None:
         self.model, self.ranks = model, ranks
         self.base_version = 0
+        self.is_finished = False  # the base is the study's final version
+        self._site_directory = Path(site_directory).absolute()
+        self.hyperparameters: dict[str, Any] = {}
+        self.block_round_counts: dict[str, int] = {}
         self.frozen_blocks: frozenset[str] = frozenset()
         self.limited_blocks: frozenset[str] = frozenset()
         self.parameter_blocks: dict[str, str] = {}  # by the shared parameter's path
@@ -45,6 +50,20 @@ class RoundRunner(Generic[Progress]):
         self.resources = contextlib.ExitStack()
         for close in (ranks.close, self.modes.close, self.boundary.discard_state):
             self.resources.callback(close)
+
+    @contextlib.contextmanager
+    def report_errors(self) -> Iterator[None]:
+        """After `GeneratorExit`, which may hide an exception, an uncaught one is still reported."""
+        if self.ranks.is_owner:
+            job_errors.start_job(self._site_directory)
+        try:
+            yield
+        except Exception as error:
+            job_errors.end_job(
+                self._site_directory, None if termination.is_orderly(error) else error
+            )
+            raise
+        job_errors.end_job(self._site_directory)
 
     def connect_to_cluster(
         self,
@@ -86,6 +105,15 @@ class RoundRunner(Generic[Progress]):
             base, session = self.progress.base, self.progress.session
             return base.number, session.frozen_blocks, find_parameter_blocks(session.binding)
 
+        def describe_study() -> tuple[dict[str, Any], dict[str, int], bool]:
+            base = self.progress.base
+            if base.is_final and not self.is_finished:
+                logger.warning("the study finished with version %d", base.number)
+            return base.hyperparameters, base.block_round_counts, base.is_final
+
+        self.hyperparameters, self.block_round_counts, self.is_finished = self.ranks.run_on_owner(
+            describe_study
+        )
         self.base_version, self.frozen_blocks, blocks = self.ranks.run_on_owner(describe_round)
         self.modes.shared_paths = self.parameter_blocks = blocks
         self.reset_limits()

@@ -59,14 +59,18 @@ class Merger:
         self._progress.session.revert_check.finish_step()
         self._progress.session.record_private_step()
         self._progress.step_count += not self._limiter.is_complete
-        if self._poll.done():
-            self._record_info(self._poll.result())
-            self._poll = self._client.start_round_poll(self._info.status.latest_version)
+        self.poll_round()
         while self._reports and self._reports[0].done():
             self._reports.pop(0).result()
         if termination.is_exit_due:
             return StepAction.EXIT
         return StepAction.LIMIT if self.find_due_blocks() else self.select_transfer(step_seconds)
+
+    def poll_round(self) -> RoundInfo:
+        if self._poll.done():
+            self._record_info(self._poll.result())
+            self._poll = self._client.start_round_poll(self._info.status.latest_version)
+        return self._info
 
     def find_due_blocks(self) -> dict[str, str]:
         return self._progress.find_due_blocks(self._find_reached_step_limit())

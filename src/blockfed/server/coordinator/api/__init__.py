@@ -13,6 +13,7 @@ from blockfed.server.coordinator.api import (
     persistence,
     rounds,
     status,
+    study,
     updates,
     versions,
 )
@@ -30,6 +31,7 @@ __all__ = [
     "persistence",
     "rounds",
     "status",
+    "study",
     "updates",
     "versions",
 ]

@@ -1,10 +1,12 @@
 """The handlers that request a commit: an early close, a rollback or a model extension."""
 
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.operators import Progress, RollbackRequest, VersionNumber
 from blockfed.protocol.rpc import Peer
 from blockfed.protocol.sites import POLL_SECONDS
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import RESUME_COMMAND
 from blockfed.server.coordinator.rounds.commit import list_rollback_sources
 from blockfed.server.coordinator.rounds.extension import (
     find_committed_extension,
@@ -17,6 +19,10 @@ async def close_round(context: LeaderContext, peer: Peer, request: VersionNumber
     """Close round `number` if it is the open one, so that a retry never closes the next."""
     number = _skip_extensions(context, request.number)
     if context.state_store.round.number == number:
+        if context.state_store.is_finished:
+            await context.confirm_leadership()
+            detail = f"the study is finished; run `blockfed {RESUME_COMMAND}` first"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
         schedule = context.schedule  # of this round, even if it commits during the write
         await context.state_store.log_request(build_action(peer, "round close", number=number))
         schedule.is_close_requested = True

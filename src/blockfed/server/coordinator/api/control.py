@@ -75,6 +75,10 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         action.arguments.update(build_action(peer, action.command, values=values).arguments)
         old, state = state.settings, apply_change(context.layout, state, values)
         new = state.settings
+        if new.hyperparameters:
+            state.require_feature_level(4, "a hyperparameter")
+        if new.stopping != old.stopping:
+            state.require_feature_level(4, "a key of [stopping]")
         if new.encodings and new.encodings != old.encodings:
             is_masked = context.federation.secure_aggregation is not None
             validate_ternary(new.encodings, state.feature_level, is_masked)

@@ -17,6 +17,7 @@ from blockfed.protocol.operators import BlockStatus, ClusterStatus, LostWorker, 
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Peer
 from blockfed.protocol.sites import UpdateState
+from blockfed.server.coordinator.api.study import list_site_errors, list_study_alerts
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import CAPACITY_COMMAND
 from blockfed.server.coordinator.replica_status import (
@@ -25,6 +26,7 @@ from blockfed.server.coordinator.replica_status import (
 )
 from blockfed.server.coordinator.rules.example_threshold import Cohort, find_smallest_cohorts
 from blockfed.server.coordinator.rules.slow_links import SiteLink, list_link_alerts
+from blockfed.server.coordinator.state.stopping import get_finish_reason
 
 LOST_WORKER_ALERT_SECONDS = 7 * 86_400
 ALERT_HOLD_COUNT = 3
@@ -61,6 +63,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
     alerts = {
         "round": _list_round_alerts(context)
         + _list_link_alerts(context)
+        + list_study_alerts(state_store)
         + _list_capacity_alerts(context, mask_replies.values()),
         "blocks": _list_block_alerts(context, blocks),
         "learning": [
@@ -82,6 +85,9 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         waiting_for=None if _get_due_time(context) is None else context.activity,
         overdue_seconds=get_overdue_seconds(context),
         is_paused=state.is_paused,
+        is_finished=state_store.is_finished,
+        finish_reason=get_finish_reason(state_store),
+        site_errors=list_site_errors(state_store),
         is_sealed=state_store.round.is_sealed,
         settings=state.settings.replace(encodings=context.state_store.encodings),
         site_count=len(state_store.sites),
@@ -115,7 +121,7 @@ async def _probe_mask_nodes(context: LeaderContext) -> dict[str, MaskLimits | st
 
 def _get_due_time(context: LeaderContext) -> float | None:
     """Return when the round became due, even if the driver is blocked and has not noticed."""
-    schedule, is_paused = context.schedule, context.state_store.state.is_paused
+    schedule, is_paused = context.schedule, context.state_store.is_idle
     is_paused = is_paused and not context.state_store.round.is_sealed
     if is_paused and not schedule.is_close_requested:
         return None

@@ -79,4 +79,6 @@ def build_successor(
         time.time(),
         restored_number,
         manifest.extensions,
+        manifest.hyperparameters,
+        manifest.finish_reason,
     )

@@ -19,6 +19,7 @@ from blockfed.server.coordinator.rules.optimizer_resets import (
 )
 from blockfed.server.coordinator.rules.seal import RoundSnapshot, compute_revision
 from blockfed.server.coordinator.state.audit import append_actions
+from blockfed.server.coordinator.state.stopping import select_finish_reason
 from blockfed.server.coordinator.state.votes import collect_votes
 from blockfed.server.coordinator.workers.group import Assignment
 
@@ -92,6 +93,8 @@ async def build_rollback(context: LeaderContext, number: int) -> VersionRecord:
         if chunks != entries[name].chunks:
             revision = compute_revision(entries[name], chunks)
             entries[name] = restored.replace(chunks=chunks, revision=revision)
+        else:
+            entries[name] = entries[name].replace(round_count=restored.round_count)
     return await build_version_without_updates(context, entries, context.layout, number)
 
 
@@ -163,6 +166,12 @@ async def _build_record(
     rollback_of: int | None = None,
 ) -> VersionRecord:
     parent, schema_digest = context.state_store.state.latest, context.federation.schema_digest
+    previous = context.state_store.round.parent
+    finish_reason = previous.manifest.finish_reason
+    if ledger.blocks and context.state_store.state.feature_level >= 4:  # a round's version
+        entries = _count_round(entries, previous, ledger)
+        round_count = max(entry.round_count for entry in entries.values())
+        finish_reason = await select_finish_reason(context.state_store, round_count)
     evaluations = await context.state_store.evaluation_history.build_evaluations(
         context.state_store.state, context.state_store.round.parent, context.state_store.evaluations
     )
@@ -176,5 +185,25 @@ async def _build_record(
         ledger = ledger.replace(blocks=ledger.blocks | held_blocks)
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(
-        parent, schema_digest, entries, ledger, time.time(), rollback_of, layout.extensions
+        parent,
+        schema_digest,
+        entries,
+        ledger,
+        time.time(),
+        rollback_of,
+        layout.extensions,
+        context.state_store.state.settings.hyperparameters,
+        finish_reason,
     )
+
+
+def _count_round(
+    entries: dict[str, BlockEntry], parent: VersionRecord, ledger: Ledger
+) -> dict[str, BlockEntry]:
+    """Return `entries` with one more round for each block that `ledger` has not held."""
+    return entries | {
+        name: entries[name].replace(
+            round_count=parent.manifest.blocks[name].round_count + (health.hold_reason is None)
+        )
+        for name, health in ledger.blocks.items()
+    }

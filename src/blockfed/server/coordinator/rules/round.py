@@ -134,6 +134,7 @@ class OpenRound:
         """Return the first fault, in order of precedence, that needs no tensor to be found."""
         return self._check_base(state, site, declaration, base_digest) or select_refusal(
             [
+                self._check_study(),
                 self._check_block_names(declaration),
                 check_upload_encoding(self.layout, state, declaration),
                 self._check_blocks(site, declaration.example_counts),
@@ -169,6 +170,7 @@ class OpenRound:
             unchanged_mask=declaration.unchanged_mask,
             encoding=declaration.encoding or self.layout.schema.encodings.upload,
             applied_weights={section.block: section.weight for section in sections},
+            script_digest=declaration.script_digest,
         )
 
     def compute_total_weights(
@@ -257,6 +259,12 @@ class OpenRound:
         else:
             return None
         return build_refusal(reason, f"{detail}; train on a newer version")
+
+    def _check_study(self) -> Refusal | None:
+        if not self.parent.manifest.finish_reason:
+            return None
+        detail = f"the study finished with version {self.number - 1}; end this job"
+        return build_refusal(RefusalReason.STUDY_FINISHED, detail)
 
     def _check_block_names(self, declaration: Declaration) -> Refusal | None:
         known_names = {block.name for block in self.layout.schema.blocks}

@@ -7,7 +7,13 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from blockfed.aggregation.evaluation_means import add_reports, extend_summaries, summarize_reports
-from blockfed.model.best_versions import Regression, compute_regressions, select_retained_versions
+from blockfed.model.best_versions import (
+    MetricSeries,
+    Regression,
+    compute_regressions,
+    group_by_metric,
+    select_retained_versions,
+)
 from blockfed.model.evaluation import (
     MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
@@ -132,6 +138,10 @@ class EvaluationHistory:
         return compute_regressions(
             {n: s for n, s in summaries.items() if _is_final(n, latest)}, recent
         )
+
+    def get_series(self, metric_name: str, latest: VersionRecord) -> MetricSeries:
+        """Return a metric's means in the lineage, as far as `refresh_summaries` has got."""
+        return group_by_metric(self._select_summaries(latest, self._rollbacks)).get(metric_name, {})
 
     async def update_retention(
         self, state: ClusterState, record: VersionRecord, reports: Sequence[EvaluationReport]

@@ -12,7 +12,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.rules.encodings import replace_encodings
 
-SECTIONS_BY_BLOCK = ("min_examples", "frozen")
+MAPPING_SECTIONS = ("min_examples", "frozen", "hyperparameters")  # their keys are not fixed
 # By section whose keys are SECTION.NAME.KEY: its field of `Settings`.
 NAMED_SECTIONS = {"modalities": "modalities", "blocks": "optimizers"}
 MIXED_THRESHOLD_KEY = "rounds.min_mixed_examples"
@@ -55,24 +55,26 @@ def _build_settings(settings: Settings, values: Mapping[str, JsonValue]) -> Sett
         "frozen": {},
         "training": {},
         "optimizers": {},
+        "hyperparameters": {},
+        "stopping": settings.stopping.model_dump(),
     } | settings.model_dump()
     for key, value in values.items():
         # Only the name of a modality or a block can contain a dot.
         section, _, remainder = key.partition(".")
         table_name, _, name = remainder.rpartition(".")
-        if section in SECTIONS_BY_BLOCK:
+        if section in MAPPING_SECTIONS:
             table_name, name = "", remainder
         is_known = section in NAMED_SECTIONS or (section in document and section != "optimizers")
         if not is_known or not name or bool(table_name) != (section in NAMED_SECTIONS):
             detail = (
                 f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
                 "training.KEY, encodings.KEY, frozen.BLOCK, min_examples.BLOCK, "
-                "blocks.NAME.KEY or modalities.NAME.KEY"
+                "hyperparameters.NAME, blocks.NAME.KEY or modalities.NAME.KEY"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
         table = document[NAMED_SECTIONS.get(section, section)]
         table = table.setdefault(table_name, {}) if table_name else table
-        if value is None and (name in table or section in SECTIONS_BY_BLOCK):
+        if value is None and (name in table or section in MAPPING_SECTIONS):
             table.pop(name, None)
         else:
             table[name] = value

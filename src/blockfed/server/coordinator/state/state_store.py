@@ -194,6 +194,15 @@ class StateStore:
         return self.round.parent.ledger.action_count + len(self.actions)
 
     @property
+    def is_finished(self) -> bool:
+        return bool(self.state.finish_reason and self.round.parent.manifest.finish_reason)
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the open round stays open past its deadline."""
+        return self.state.is_paused or self.is_finished
+
+    @property
     def encodings(self) -> EncodingSettings:
         return self.state.settings.get_encodings(self.round.layout.schema.encodings)
 
@@ -260,6 +269,22 @@ class StateStore:
         acceptances = self.list_pending_acceptances() if not self.round.is_sealed else []
         sites = [a.update.site for a in acceptances if self._is_from_open_round(a)]
         return sorted({*sites, *self.updates.members} - self.updates.folded.keys())
+
+    def list_awaited_sites(self) -> list[str]:
+        """Return the sites with an accepted or persisted update that the open round lacks."""
+        members = self.updates.members
+        sites = {acceptance.update.site for acceptance in self.list_pending_acceptances()}
+        return sorted(
+            sites.union(
+                update.site
+                for update in self.updates.persisted.values()
+                if not (
+                    update.site in members
+                    and members[update.site].update.base_version >= update.declaration.base.number
+                )
+                and self._can_count(update)
+            )
+        )
 
     def check_refusal_limit(self, site: str) -> None:
         """Raise `rate_limited` if `site` may have no further refusal in the open round."""
@@ -548,7 +573,8 @@ class StateStore:
             self.actions.append(action)
 
     async def _save_state(self, state: ClusterState, action: Action | None = None) -> None:
-        if state != self.state:
+        # Python takes the hyperparameters 1, 1.0 and true for equal.
+        if state != self.state or state.settings.encode() != self.state.settings.encode():
             await self._write_values({keys.STATE_KEY: state.encode()}, action)
             self.state = state
 

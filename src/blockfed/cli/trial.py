@@ -1,0 +1,101 @@
+"""`blockfed cluster run`: a trial of a training script on this machine."""
+
+import contextlib
+import signal
+import sys
+from ipaddress import ip_address
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from blockfed.cli.nodes import create_node_processes
+from blockfed.cli.options import DEFAULT_DIRECTORY, DirectoryOption, JsonOption
+from blockfed.cli.output import print_result
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.config import list_modalities
+from blockfed.model.schema import format_names
+from blockfed.operator.roster import read_roster
+from blockfed.protocol.operators import GET_LATEST
+from blockfed.protocol.rpc import Empty
+from blockfed.server.deployment.nodes import get_listen_host
+from blockfed.testing.masks import LocalOperator
+from blockfed.testing.trial import Trial, enroll_roster
+
+WORKER_COUNT = 1  # for each worker directory
+PROBE_SECONDS = 1
+START_ATTEMPT_COUNT = 120
+
+
+def run_trial(
+    script: Annotated[Path, typer.Argument(exists=True, dir_okay=False, help="A Python file.")],
+    roster: Annotated[Path, typer.Option(exists=True, dir_okay=False, help="As in `site invite`.")],
+    arguments: Annotated[list[str] | None, typer.Argument(help="For the script, after --.")] = None,
+    max_concurrent: Annotated[
+        int | None,
+        typer.Option(min=1, help="Run only this many jobs at once, each for one update."),
+    ] = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Run a training script for each site of a roster on this machine, until every job has ended.
+
+    It starts the nodes unless they run. A job finds its directory in BLOCKFED_SITE_DIRECTORY.
+    """
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the jobs end too
+    with contextlib.ExitStack() as resources:
+        operator = resources.enter_context(LocalOperator(directory))
+        _start_nodes(operator, resources)
+        modalities = list_modalities(operator.fetch_layout(None).schema.blocks)
+        entries = read_roster(roster, modalities, (s.name for s in operator.get_registry().sites))
+        command = [sys.executable, str(script), *(arguments or ())]
+        jobs = enroll_roster(operator, entries, command)
+        trial = Trial(operator, jobs, max_concurrent, lambda text: typer.echo(text, err=True))
+        resources.callback(trial.stop_jobs)
+        status = trial.run()
+    exit_statuses = {job.name: job.exit_status for job in jobs}
+    result = {
+        "version_number": status.latest.number,
+        "is_finished": status.is_finished,
+        "exit_statuses": exit_statuses,
+    }
+    print_result(
+        result, f"Every job has ended. Version {status.latest.number} is the latest.", as_json
+    )
+    if names := [name for name, exit_status in exit_statuses.items() if exit_status]:
+        raise BlockfedError(f"{script} failed at {format_names(names)}")
+
+
+def _start_nodes(operator: LocalOperator, resources: contextlib.ExitStack) -> None:
+    hosts = {address.host for address in operator.connection.replicas}
+    if remote_hosts := [
+        host for host in hosts if not ip_address(get_listen_host(host)).is_loopback
+    ]:
+        raise ConfigurationError(
+            f"{operator.directory} has replicas on {format_names(remote_hosts)}, and a trial would "
+            "change their model; create a local federation with `blockfed init --directory trial`"
+        )
+    if _is_serving(operator):
+        return
+    processes = create_node_processes(operator.directory, WORKER_COUNT)
+    log_path = operator.directory / "nodes.log"
+    for process in processes:
+        process.log_path = log_path
+        resources.callback(process.stop)
+        process.start()
+    for process in processes:
+        resources.callback(process.request_stop)
+    for _ in range(START_ATTEMPT_COUNT):
+        if _is_serving(operator):
+            return
+        if not all(process.is_running for process in processes):
+            break
+    raise BlockfedError(f"the nodes did not start; see {log_path}")
+
+
+def _is_serving(operator: LocalOperator) -> bool:
+    try:
+        operator.call(GET_LATEST, Empty(), PROBE_SECONDS)
+    except TimeoutError:
+        return False
+    return True

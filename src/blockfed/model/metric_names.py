@@ -1,0 +1,37 @@
+"""What the name of a metric implies."""
+
+import re
+
+MINIMIZED_METRICS = frozenset(
+    {"loss", "error", "mse", "rmse", "mae", "nll", "perplexity", "wer", "cer", "ece", "hd95"}
+)
+MAXIMIZED_METRICS = frozenset(
+    {"accuracy", "acc", "auc", "auroc", "auprc", "f1", "dice", "iou", "precision", "recall"}
+    | {"sensitivity", "specificity", "bleu", "rouge", "psnr", "ssim", "r2"}
+)
+INVERTING_WORDS = frozenset({"1", "neg", "negative", "negated", "minus", "inv", "inverse"})
+LOSS_WORDS = frozenset({"loss", "logloss", "nll", "perplexity", "entropy", "crossentropy", "bce"})
+
+
+def list_directions(metric_name: str) -> tuple[int, ...]:
+    """Return (1,) if higher is better, (-1,) if lower is, and both if the name does not tell."""
+    words = _split_words(metric_name)
+    if words and INVERTING_WORDS.isdisjoint(words) and not metric_name.startswith("-"):
+        if words[-1] in MAXIMIZED_METRICS:
+            return (1,)
+        if words[-1] in MINIMIZED_METRICS:
+            return (-1,)
+    return (1, -1)
+
+
+def is_loss_metric(metric_name: str) -> bool:
+    return not LOSS_WORDS.isdisjoint(_split_words(metric_name))
+
+
+def is_score_metric(metric_name: str) -> bool:
+    """Return whether the metric is at most 1, or 100 in percent."""
+    return list_directions(metric_name) == (1,) and _split_words(metric_name)[-1] != "psnr"
+
+
+def _split_words(metric_name: str) -> list[str]:
+    return re.findall(r"[a-z0-9]+", metric_name.lower())

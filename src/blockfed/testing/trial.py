@@ -1,0 +1,186 @@
+"""Runs a user's training script for each site of a local federation. See journal/local-trial.md."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+from blockfed.errors import ConfigurationError
+from blockfed.operator.roster import RosterEntry
+from blockfed.protocol.activity import GET_SITE_ACTIVITY, SiteActivity
+from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, ClusterStatus, VersionNumber
+from blockfed.protocol.rpc import Empty
+from blockfed.protocol.sites import UpdateState
+from blockfed.server.cluster.worker_node import count_cores
+from blockfed.testing.masks import LocalOperator
+
+POLL_SECONDS = 0.25
+CALL_TIMEOUT_SECONDS = 120
+STOP_TIMEOUT_SECONDS = 60  # for a job to save its progress after SIGTERM
+
+
+class SiteJob:
+    def __init__(self, directory: Path, is_read_only: bool, command: Sequence[str]) -> None:
+        self.name, self.is_read_only = directory.name, is_read_only
+        self.log_path = directory / "job.log"
+        self.exit_status: int | None = None  # once the script has ended by itself
+        self._directory, self._command = directory, command
+        self._process: subprocess.Popen[bytes] | None = None
+        self._kill_at: float | None = None
+
+    @property
+    def is_running(self) -> bool:
+        return self._process is not None
+
+    def start_process(self, thread_count: int) -> None:
+        environment = {
+            "OMP_NUM_THREADS": str(thread_count),
+            "PYTHONUNBUFFERED": "1",
+            **os.environ,
+            "BLOCKFED_SITE_DIRECTORY": str(self._directory),
+            "BLOCKFED_SITE_NAME": self.name,
+        }
+        with self.log_path.open("ab") as log:
+            self._process = subprocess.Popen(
+                self._command,
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=environment,
+                process_group=0,
+            )
+
+    def request_stop(self) -> None:
+        if self._process and self._kill_at is None:
+            self._kill_at = time.monotonic() + STOP_TIMEOUT_SECONDS
+            self._process.terminate()
+
+    def poll_process(self) -> None:
+        if self._process is None:
+            return
+        exit_status = self._process.poll()
+        if self._kill_at is None:
+            self.exit_status = exit_status
+        if exit_status is not None or (self._kill_at and time.monotonic() > self._kill_at):
+            self.kill_process()
+
+    def kill_process(self) -> None:
+        """Also end the script's children, such as its data loaders."""
+        if self._process:
+            with contextlib.suppress(ProcessLookupError):
+                os.killpg(self._process.pid, signal.SIGKILL)
+            self._process.wait()
+            self._process = self._kill_at = None
+
+
+def enroll_roster(
+    operator: LocalOperator, entries: Sequence[RosterEntry], command: Sequence[str]
+) -> list[SiteJob]:
+    """The sites of an earlier trial keep their directories, and get the roster's values."""
+    sites_directory = operator.directory.absolute() / "sites"
+    known_names = {site.name for site in operator.get_registry(CALL_TIMEOUT_SECONDS).sites}
+    for entry in entries:
+        if entry.name not in known_names:
+            operator.enroll_sites(
+                {entry.name: entry.modalities}, sites_directory, timeout=CALL_TIMEOUT_SECONDS
+            )
+        elif not (sites_directory / entry.name).is_dir():
+            raise ConfigurationError(
+                f"site {entry.name!r} exists, but not in {sites_directory}; rename it in the "
+                "roster, or create another federation with `blockfed init --directory trial`"
+            )
+        operator.update_site(**dict(entry), timeout=CALL_TIMEOUT_SECONDS)
+    return [SiteJob(sites_directory / e.name, e.is_read_only, command) for e in entries]
+
+
+class Trial:
+    """Closes each round once every remaining site has sent an update.
+
+    Beyond `max_concurrent` training sites, a job is preempted after its update, as by a scheduler.
+    """
+
+    def __init__(
+        self,
+        operator: LocalOperator,
+        jobs: Sequence[SiteJob],
+        max_concurrent: int | None,
+        report: Callable[[str], None],
+    ) -> None:
+        self._operator, self._jobs, self._report = operator, jobs, report
+        self._max_concurrent = min(max_concurrent or len(jobs), len(jobs))
+
+    def run(self) -> ClusterStatus:
+        """Return the cluster's status once every job has ended by itself, and its update counts."""
+        status = self._operator.get_status(CALL_TIMEOUT_SECONDS)
+        self._report(f"Running {len(self._jobs)} sites, with logs such as {self._jobs[0].log_path}")
+        if not any(status.settings.stopping.model_dump().values()):
+            self._report(
+                "[stopping] has no limit; `blockfed study finish` or Ctrl-C ends the trial."
+            )
+        while any(job.exit_status is None for job in self._jobs) or (
+            status.update_counts[UpdateState.ACCEPTED] and not status.is_paused
+        ):
+            self._advance_jobs(status)
+            time.sleep(POLL_SECONDS)
+            previous, status = status, self._operator.get_status(CALL_TIMEOUT_SECONDS)
+            if status.latest != previous.latest:
+                reasons = {name: b.last_round.hold_reason for name, b in status.blocks.items()}
+                holds = ", ".join(
+                    f"{name} ({reason})" for name, reason in reasons.items() if reason
+                )
+                self._report(f"Version {status.latest.number} held {holds or 'no block'}.")
+        return status
+
+    def stop_jobs(self) -> None:
+        """A second Ctrl-C kills them."""
+        try:
+            while jobs := [job for job in self._jobs if job.is_running]:
+                for job in jobs:
+                    job.request_stop()
+                    job.poll_process()
+                time.sleep(POLL_SECONDS)
+        finally:
+            for job in self._jobs:
+                job.kill_process()
+
+    def _advance_jobs(self, status: ClusterStatus) -> None:
+        for job in self._jobs:
+            if job.is_running:
+                job.poll_process()
+                if job.exit_status:
+                    self._report(f"{job.name} exited with {job.exit_status}; see {job.log_path}")
+        sites = self._operator.call(GET_SITE_ACTIVITY, Empty(), CALL_TIMEOUT_SECONDS).sites
+        if self._operator.call(GET_LATEST, Empty(), CALL_TIMEOUT_SECONDS) != status.latest:
+            return  # `sites` may describe either round
+        number = status.latest.number + 1
+        last_rounds = {site.name: _find_last_round(site, number) for site in sites}
+        jobs = [job for job in self._jobs if job.exit_status is None]
+        trainers = [job for job in jobs if not job.is_read_only]
+        is_limited = len(trainers) > self._max_concurrent and not status.is_finished
+        is_complete = all(last_rounds[job.name] == number for job in trainers)
+        for job in sorted(jobs, key=lambda job: last_rounds[job.name]):
+            must_yield = is_limited and not job.is_read_only and last_rounds[job.name] == number
+            if job.is_running:
+                if must_yield and not is_complete:
+                    job.request_stop()
+            elif job.is_read_only or (
+                sum(other.is_running for other in trainers) < self._max_concurrent
+                and not must_yield
+            ):
+                job.start_process(max(1, count_cores() // self._max_concurrent))
+        if (
+            is_complete
+            and number in last_rounds.values()
+            and not (status.is_finished or status.is_paused)
+        ):
+            self._operator.call(CLOSE_ROUND, VersionNumber(number=number), CALL_TIMEOUT_SECONDS)
+
+
+def _find_last_round(site: SiteActivity, open_number: int) -> int:
+    """Return the last round that accepted or refused an update of `site`, or 0."""
+    if site.update_state is UpdateState.ACCEPTED:
+        return open_number
+    return max([site.last_refusal_round or 0, *(c.version_number for c in site.contributions)])

@@ -1,0 +1,82 @@
+"""`blockfed cluster run` runs a script for each site of a roster."""
+
+import json
+
+import pytest
+
+from blockfed.errors import EXPECTED_ERROR_STATUS
+from blockfed.testing import LocalCluster
+from tests.control.harness import run_command, write_federation_files
+
+TIMEOUT = 60
+# It fails if more jobs run at once than its argument allows.
+SCRIPT = """
+import fcntl, os, sys
+from blockfed import Client
+
+def lock_slot(index):
+    try:
+        fcntl.flock(os.open(f"{__file__}.{index}", os.O_CREAT), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+assert any(map(lock_slot, range(int(sys.argv[1]))))
+assert os.environ["BLOCKFED_SITE_NAME"] != "failing"
+with Client(os.environ["BLOCKFED_SITE_DIRECTORY"]) as client:
+    base = client.fetch_version()
+    while not base.is_final:
+        client.submit_update(base, {k: v + 1 for k, v in base.tensors.items()}, {"trunk": 1})
+        base = client.wait_for_version(base.number)
+    print("final", base.tensors["trunk"][0], *client.get_modalities())
+"""
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    paths = write_federation_files(tmp_path)
+    with LocalCluster(*paths, tmp_path, 1, 1, partitionable=False) as cluster:
+        cluster.operator.change_settings({"stopping.max_rounds": 2}, TIMEOUT)
+        yield cluster
+
+
+def run_trial(cluster, names, *arguments, **options):
+    script, roster = cluster.directory / "train.py", cluster.directory / "sites.csv"
+    script.write_text(SCRIPT)
+    roster.write_text("\n".join(["name,modalities", *(f"{name},xray" for name in names)]))
+    return run_command(cluster, "cluster", "run", script, "--roster", roster, *arguments, **options)
+
+
+def read_job_log(cluster, name):
+    return (cluster.federation_directory / "sites" / name / "job.log").read_text()
+
+
+def test_every_round_has_every_site_despite_the_limit(cluster):
+    output = run_trial(cluster, ["a", "b", "c"], "2", "--max-concurrent=2", "--json")
+
+    assert json.loads(output) == {
+        "version_number": 2,
+        "is_finished": True,
+        "exit_statuses": dict.fromkeys("abc", 0),
+    }
+    for number in (1, 2):
+        assert len(cluster.operator.get_record(number, TIMEOUT).ledger.updates) == 3
+    assert "final 2.0 xray" in read_job_log(cluster, "a")
+
+
+def test_trial_starts_the_nodes_and_continues_without_a_failed_site(cluster):
+    for node in cluster.nodes:
+        node.kill()
+
+    error = run_trial(cluster, ["a", "b", "failing"], "3", expected_status=EXPECTED_ERROR_STATUS)
+
+    assert "failed at 'failing'" in error
+    assert "AssertionError" in read_job_log(cluster, "failing")
+    assert "final 2.0" in read_job_log(cluster, "b")
+    assert all(cluster.operator.check_health().values())  # it has stopped them again
+
+
+def test_trial_does_not_take_over_another_site(cluster):
+    cluster.enroll_site("a")
+
+    assert "site 'a' exists" in run_trial(cluster, ["a"], expected_status=EXPECTED_ERROR_STATUS)

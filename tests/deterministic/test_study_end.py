@@ -1,0 +1,64 @@
+"""The final version counts every confirmed update, and no round follows it."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from blockfed.server.coordinator.state.state_store import StateStore
+from tests.deterministic.steering import run_steering_schedule, set_finished
+from tests.deterministic.test_accepted_updates import void_round
+from tests.deterministic.test_persistence import accept_all_sites, exit_sites
+from tests.deterministic.test_regressions import run_scenario
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_random_schedule(seed):
+    result = run_steering_schedule(seed)
+
+    assert not result.failures, result.format_report()
+
+
+async def finish_with_an_offline_site(simulation):
+    number = await accept_all_sites(simulation)
+    simulation.injector.crash_node(simulation.workload.sites[0].node, 18)
+    await void_round(simulation)
+
+    assert await set_finished(simulation, True) >= number
+
+    await asyncio.sleep(20)
+    await set_finished(simulation, False)
+    await simulation.wait_for_progress()
+
+
+def test_rounds_continue_until_a_voided_update_is_resent():
+    run_scenario(finish_with_an_offline_site)
+
+
+def test_final_version_without_a_voided_update_is_detected():
+    with (
+        mock.patch.object(StateStore, "list_awaited_sites", return_value=[]),
+        pytest.raises(pytest.fail.Exception, match="accepted before the final version"),
+    ):
+        run_scenario(finish_with_an_offline_site)
+
+
+@pytest.mark.parametrize("is_masked", [False, True])
+def test_finish_replays_exited_sites_and_survives_a_failover(is_masked):
+    async def scenario(simulation):
+        number, sites = await accept_all_sites(simulation), simulation.workload.sites
+        await exit_sites(simulation)
+        await void_round(simulation, has_failover=True)
+
+        assert await set_finished(simulation, True) == number
+
+        assert len(simulation.auditor.versions[number].ledger.updates) == len(sites)
+        simulation.injector.crash_node(simulation.cluster.find_leader(), 1)
+        for site in sites:
+            site.node.start()
+        await asyncio.sleep(30)
+        assert simulation.auditor.state.latest.number == number
+        assert await set_finished(simulation, False) == number + 1
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario, is_masked=is_masked)
