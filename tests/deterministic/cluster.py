@@ -1,6 +1,7 @@
 """The simulated machines, which run the production `Replica` and `Worker`."""
 
 import functools
+import json
 import secrets
 import tempfile
 import traceback
@@ -43,6 +44,7 @@ class Node:
         self.peer = Peer(role, identity or name, identity or name)
         self.address = Address(node=name, host=name, port=1)
         self.disk = Disk(cluster.scheduler, cluster.directory / name)
+        self.location = cluster.config.locations.get(name, "")
         self.clock_skew_seconds = 0.0
         self.is_powered = True
         self.loop = self.network = self.service = None
@@ -54,6 +56,10 @@ class Node:
     @property
     def is_running(self):
         return self.loop is not None and not self.loop.is_dead
+
+    @property
+    def region(self):
+        return self.location.partition("/")[0] or None
 
     def start(self):
         scheduler, drift = self._cluster.scheduler, self._cluster.max_clock_drift
@@ -93,6 +99,7 @@ class Cluster:
         self.probe = config.probe
         self.max_clock_drift = config.max_clock_drift
         self.fabric = Fabric(scheduler)
+        self.fabric.round_trip_seconds = config.round_trip_seconds
         federation, initial_image = create_federation(config.probe)
         self.fabric.layout = federation.layout
         self.federation = federation.replace(
@@ -135,13 +142,19 @@ class Cluster:
     def find_leader(self):
         return next(iter(self.list_leaders()), None)
 
-    def set_up_masking(self, node):
-        """Give a site's disk the pinned key of the mask service, and its own signing key."""
-        policy = f'mask_service_key = "{get_public_key(SERVICE_KEY)}"\nmin_contributors = 2\n'
-        key = _derive_signing_key(node.peer.name).private_bytes(
-            Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
-        )
-        node.disk.restore_image({POLICY_FILE_NAME: policy.encode(), SIGNING_KEY_FILE_NAME: key})
+    def set_up_site(self, node):
+        """Give a site's disk its allowed regions, the mask service's key and its signing key."""
+        policy, image = "", {}
+        if regions := self.config.allowed_regions.get(node.peer.name):
+            policy += f"allowed_regions = {json.dumps(regions)}\n"
+        if self.probe.is_masked:
+            policy += f'mask_service_key = "{get_public_key(SERVICE_KEY)}"\n'
+            image[SIGNING_KEY_FILE_NAME] = _derive_signing_key(node.peer.name).private_bytes(
+                Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()
+            )
+        if policy:
+            policy += "min_contributors = 2\n"
+            node.disk.restore_image({POLICY_FILE_NAME: policy.encode(), **image})
 
     def _start_mask_service(self):
         async def run_node(node):
@@ -175,6 +188,7 @@ class Cluster:
             store,
             node.disk.directory,
             attestation_keys=[b"simulated"],
+            region=node.region,
         )
         await node.service.run()
 
@@ -185,6 +199,8 @@ class Cluster:
             machine=node.name,
             memory_bytes=self.config.staging_memory_bytes,
             disk_bytes=self.config.staging_disk_bytes,
+            region=node.region,
+            subgroup=node.location.partition("/")[2] or None,
         )
         node.service = Worker(
             info,

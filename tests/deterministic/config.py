@@ -1,6 +1,6 @@
 """The shape of one schedule's federation, drawn from its seed."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from blockfed.model.config import (
     ClusterConfig,
@@ -25,6 +25,10 @@ class Config:
     staging_disk_bytes: int
     max_clock_drift: float  # the largest ratio between a monotonic clock's rate and the true one
     first_site_example_count: int = 10
+    # By node name: a region, or for a worker also "region/subgroup".
+    locations: dict[str, str] = field(default_factory=dict)
+    round_trip_seconds: dict[tuple[str, str], float] = field(default_factory=dict)  # by regions
+    allowed_regions: dict[str, tuple[str, ...]] = field(default_factory=dict)  # by site
 
 
 def draw_config(random):

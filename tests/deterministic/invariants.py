@@ -29,6 +29,7 @@ class Auditor:
         self.state = None
         self.versions = []  # the committed records, by number
         self.is_void_justified = False  # more than one node has failed, or messages were faulty
+        self.faulty_regions = set()  # a void of only their groups is always justified
         self.void_count = 0
         # By replica: what an injected fault removed from its disk, until it is whole again.
         self.destroyed_digests = {}
@@ -42,7 +43,7 @@ class Auditor:
         self._candidates = {}  # by digest
         self._persisted_updates = {}  # in the store, by key
         self._once_frozen_blocks = set()
-        self._last_batch_ids = {}  # of the batches in the store
+        self._last_batch_ids = {}  # by group name, of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
@@ -171,7 +172,8 @@ class Auditor:
     def _check_accumulators(self, node):
         """A running worker never deletes an accumulator that the store names as a head."""
         worker_id = node.service.info.worker_id
-        chunk_indexes = set(node.service._accumulators.list_chunks(self._last_batch_ids))
+        last_batch_ids = self._last_batch_ids.get(node.location, {})
+        chunk_indexes = set(node.service._accumulators.list_chunks(last_batch_ids))
         if deleted := self._head_chunks.get(worker_id, set()) - chunk_indexes:
             self._fail(node.name, f"deleted the head accumulators of chunks {sorted(deleted)}")
         self._head_chunks[worker_id] = chunk_indexes
@@ -205,24 +207,30 @@ class Auditor:
             elif BATCH_PREFIX in transaction.deleted_prefixes:
                 self._audit_void()
         for key, value in transaction.puts.items():
-            if BATCH_PREFIX in key and BatchRecord.decode(value).discards_accumulators:
-                self._audit_void()
+            if BATCH_PREFIX in key and (batch := BatchRecord.decode(value)).discards_accumulators:
+                self._audit_void(batch.voided_groups)
         if transaction.deleted_prefixes or any(BATCH_PREFIX in key for key in transaction.puts):
             self._read_last_batch_ids()
 
-    def _audit_void(self):
+    def _audit_void(self, group_names=()):
         self.void_count += 1
-        if not self.is_void_justified:
-            self._fail("store", "the round was voided after the failure of one node")
+        regions = {name.partition("/")[0] for name in group_names}
+        if self.is_void_justified or (regions and regions <= self.faulty_regions):
+            return
+        subject = f"one of the groups {group_names}" if group_names else "the round"
+        cause = f"the regions {sorted(self.faulty_regions)}" if self.faulty_regions else "one node"
+        self._fail("store", f"{subject} was voided after the failure of {cause}")
 
     def _read_last_batch_ids(self):
         self._last_batch_ids = {}
         for value in self._cluster.consensus.read_prefix(BATCH_PREFIX).values():
             batch = BatchRecord.decode(value)
             if batch.discards_accumulators:
-                self._last_batch_ids = {}
+                for name in batch.voided_groups or list(self._last_batch_ids):
+                    self._last_batch_ids.pop(name, None)
             for update in batch.updates:
-                self._last_batch_ids |= dict.fromkeys(update.example_counts, batch.batch_id)
+                last_batch_ids = self._last_batch_ids.setdefault(batch.group_name, {})
+                last_batch_ids |= dict.fromkeys(update.example_counts, batch.batch_id)
         self._head_chunks = {}
         for node in self._cluster.workers:
             if node.service:

@@ -48,9 +48,15 @@ class Fabric:
         # Each takes (step name, is_reply, caller, callee, message), and may return a delay.
         self.step_observers = []
         self.frame_observers = []  # each takes (path, decompressed frame)
+        self.transfer_observers = []  # each takes (path, source, target, request, that frame)
+        self.round_trip_seconds = {}  # by two regions, in either order
 
     def draw_latency(self):
         return self.scheduler.draw_seconds(1e-4, self.max_latency_seconds)
+
+    def get_region_latency(self, source, target):
+        regions, round_trips = (source.region, target.region), self.round_trip_seconds
+        return round_trips.get(regions, round_trips.get(regions[::-1], 0)) / 2
 
     def is_blocked(self, source, target):
         return self.blocked_until.get((source, target), 0) > self.scheduler.now
@@ -71,8 +77,8 @@ class _Stream:
     def __init__(self, fabric, source, target):
         self.on_arrival = None
         self._fabric = fabric
-        self._link = source, target
-        self._latency = fabric.draw_latency()
+        self.link = source, target
+        self._latency = fabric.draw_latency() + fabric.get_region_latency(source, target)
         self._arrival_time = 0.0
         self._items = deque()
         self._waiter = None
@@ -81,8 +87,8 @@ class _Stream:
         fabric, scheduler = self._fabric, self._fabric.scheduler
         if scheduler.draw_chance(fabric.faults.delay):
             delay += scheduler.draw_seconds(0.01, 12)
-        if fabric.is_blocked(*self._link):  # TCP retransmits after the partition, or gives up
-            delay += scheduler.random.choice([fabric.blocked_until[self._link], math.inf])
+        if fabric.is_blocked(*self.link):  # TCP retransmits after the partition, or gives up
+            delay += scheduler.random.choice([fabric.blocked_until[self.link], math.inf])
             delay -= scheduler.now
         if scheduler.draw_chance(fabric.faults.loss):
             delay = math.inf
@@ -99,7 +105,7 @@ class _Stream:
             finally:
                 timer.cancel()
             if not self._items:
-                detail = f"{self._link[0].name}: no progress for {timeout:g} s"
+                detail = f"{self.link[0].name}: no progress for {timeout:g} s"
                 raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
         if isinstance(item := self._items.popleft(), RequestError):
             raise RequestError(item.code, item.detail, item.node)
@@ -170,6 +176,8 @@ class _Connection:
             self._check_privacy(sent_frames[-1].payload)
             for observe in self._fabric.frame_observers:
                 observe(self._endpoint.path, sent_frames[-1])
+            for observe in self._fabric.transfer_observers:
+                observe(self._endpoint.path, *stream.link, request, sent_frames[-1])
             is_checksummed = not re.search("accumulators|sums", self._endpoint.path)
             if is_checksummed and self._scheduler.draw_chance(self._fabric.faults.corruption):
                 payload[:1] = [payload[0] ^ 1] if payload else [1]
@@ -260,7 +268,7 @@ class _Connection:
             return await handler(peer, request, frames)
         if isinstance(endpoint, Download):
             async with aclosing(handler(peer, request)) as frames:
-                await self.send_frames(self.replies, frames)
+                await self.send_frames(self.replies, frames, request)
             return END_OF_FRAMES
         return await handler(peer, request)
 

@@ -37,6 +37,10 @@ class Consensus:
         )
         return voter_count > len(self._members) // 2 and now >= self.unavailable_until
 
+    def get_quorum_latency(self, node):
+        latencies = sorted(self.fabric.get_region_latency(node, other) for other in self._members)
+        return latencies[len(latencies) // 2]
+
     def apply(self, transaction):
         actual = {key: self.values.get(key) for key in transaction.expected}
         if actual != transaction.expected:
@@ -116,7 +120,7 @@ class SimulatedStore:
         return result
 
     def _draw_delay(self, step, is_reply):
-        delay = self._fabric.draw_latency()
+        delay = self._fabric.draw_latency() + self._consensus.get_quorum_latency(self._node)
         if self._scheduler.draw_chance(self._consensus.delay_probability):
             delay += self._scheduler.draw_seconds(0.1, 15)
         if step:

@@ -96,8 +96,7 @@ class SiteProgram:
         self._scheduler = workload.scheduler
         self._probe = workload.cluster.probe
         self.node = Node(workload.cluster, Role.SITE, node_name, self._run, site_name)
-        if self._probe.is_masked:
-            workload.cluster.set_up_masking(self.node)
+        workload.cluster.set_up_site(self.node)
         self.node.start()
 
     async def _run(self, node):
