@@ -21,8 +21,9 @@ import tempfile
 import threading
 import time
 from collections import defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from blockfed.testing import LocalCluster
@@ -110,15 +111,10 @@ def run_overloaded_rounds(cluster, sites, generator, seconds):
     return {text: count - initial_counts[text] for text, count in count_messages().items()}
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--repeats", type=int, default=10)
-    parser.add_argument("--sites", type=int, default=24)
-    parser.add_argument("--seed", type=int, default=0)
-    parser.add_argument("--overload-minutes", type=float, default=0)
-    arguments = parser.parse_args()
+def run_cluster(arguments, seed):
+    """Return the rounds' seconds by fault, the number of counted updates, and any errors."""
     probe = Probe(site_count=arguments.sites, chunk_bytes=1 << 19, chunk_count=2)
-    generator, durations = random.Random(arguments.seed), defaultdict(list)
+    generator, durations = random.Random(seed), defaultdict(list)
     with ExitStack() as stack:
         run = RunDirectory(Path(stack.enter_context(tempfile.TemporaryDirectory())))
         plan = Plan(probe=probe, round_seconds=600, retained_version_count=4)
@@ -131,28 +127,48 @@ def main():
         for name in probe.site_names:
             cluster.enroll_site(name, probe.get_modalities(name))
             sites.append(stack.enter_context(RecordingSite(run, name, is_observer=not sites)))
+        run_round(cluster, sites, generator)  # the first round includes the sites' start
+        errors = []
         if seconds := 60 * arguments.overload_minutes:
-            counts = run_overloaded_rounds(cluster, sites, generator, seconds)
-            print(f"{counts}; violations: {(violations := run.check_record())}")
-            raise SystemExit(bool(violations) or any(map(counts.get, FALSE_ALARMS)))
-        for _ in range(arguments.repeats):
-            for fault in [(), *FAULTS]:
+            print(counts := run_overloaded_rounds(cluster, sites, generator, seconds))
+            errors += [text for text in FALSE_ALARMS if counts[text]]
+        else:
+            for fault in [(), *FAULTS] * arguments.repeats:
                 durations[fault].append(run_round(cluster, sites, generator, *fault))
                 print(f"{' '.join(fault) or 'healthy'}: {durations[fault][-1]:.1f} s", flush=True)
-        last_number = sites[0].fetch_version().number
+        expected_count = sites[0].fetch_version().number * len(sites)
         outcomes = [e for e in read_events(run.record_directory) if isinstance(e, Outcome)]
-        violations = run.check_record()
-
-    healthy_seconds = statistics.median(durations[()])
-    print(f"\nhealthy round: median {healthy_seconds:.1f} s; added seconds, in ascending order:")
-    for fault, values in durations.items():
-        added = " ".join(f"{value - healthy_seconds:.1f}" for value in sorted(values))
-        print(f"{' '.join(fault) or 'healthy':22}{added}")
+        errors += map(str, run.check_record())
     counted_count = sum(bool(outcome.counted_blocks) for outcome in outcomes)
-    print(
-        f"{counted_count} of {last_number * len(sites)} updates counted; violations: {violations}"
-    )
-    raise SystemExit(bool(violations) or counted_count != last_number * len(sites))
+    if counted_count != expected_count:
+        errors.append(f"{counted_count} of {expected_count} updates were counted")
+    return durations, counted_count, errors
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--repeats", type=int, default=10)
+    parser.add_argument("--clusters", type=int, default=1, help="independent concurrent clusters")
+    parser.add_argument("--sites", type=int, default=24)
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--overload-minutes", type=float, default=0)
+    arguments = parser.parse_args()
+    seeds = range(arguments.seed, arguments.seed + arguments.clusters)
+    with ProcessPoolExecutor(arguments.clusters) as executor:
+        results = executor.map(partial(run_cluster, arguments), seeds)
+        durations, counted_counts, errors = zip(*results, strict=True)
+    if not arguments.overload_minutes:
+        merged = {
+            fault: sorted(s for run in durations for s in run[fault]) for fault in durations[0]
+        }
+        healthy_seconds = statistics.median(merged[()])
+        print(f"\nhealthy round: median {healthy_seconds:.1f} s; added seconds: median, then all")
+        for fault, values in merged.items():
+            median = statistics.median(values) - healthy_seconds
+            added = " ".join(f"{value - healthy_seconds:.1f}" for value in values)
+            print(f"{' '.join(fault) or 'healthy':22}{median:.1f}: {added}")
+    print(f"{sum(counted_counts)} updates counted; errors: {errors}")
+    raise SystemExit(any(errors))
 
 
 if __name__ == "__main__":
