@@ -2,9 +2,10 @@ import re
 import signal
 
 import numpy as np
+import pytest
 from playwright.sync_api import expect
 
-from blockfed import Client
+from blockfed import Client, UpdateRefusedError
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
 from blockfed.server.dashboard.sites import PAGE_SIZE
@@ -65,6 +66,8 @@ def test_the_dashboard_follows_a_cluster_through_rounds_and_outages(tmp_path, br
         expect(page.locator("#alerts")).to_contain_text("No leader answers")
         expect(page.locator("#replicas tr", has_text="replica-2")).to_contain_text("no quorum")
         expect(page.locator("#connection")).to_contain_text("out of date")
+        expect(page.locator("#machine-card")).to_contain_text("replica-0, replica-1 down")
+        expect(page.locator("#machine-card")).to_contain_text("1 of 3 replicas answer")
         assert all(request_url.startswith(url.split("#")[0]) for request_url in request_urls)
 
 
@@ -97,7 +100,38 @@ def test_each_site_has_its_state_outcome_and_missing_blocks(tmp_path, browser):
         expect(page.locator("#sites tbody th")).to_have_text(["omitting xray", "stopped xray"])
         last_versions = page.locator("[data-label='Last sent the block']")
         expect(last_versions).to_have_text([re.compile(r"^version 1, \d+ \w+ ago$")] * 2)
+        page.reload()
+        expect(page.locator("#sites tbody th")).to_have_text(["omitting xray", "stopped xray"])
         assert_fits_phone(page)
+
+        page.get_by_role("button", name="all 6 sites").click()
+        page.fill("#filter", "regular")
+
+        expect(page.locator("#sites tbody th")).to_have_text(["regular xray"])
+
+
+def test_a_refusal_has_a_remedy_and_omitted_metrics_have_a_notice(tmp_path, browser):
+    with create_cluster(tmp_path, 1) as cluster, open_dashboard(cluster, browser) as page:
+        anne, bert = map(cluster.enroll_site, ("anne", "bert"))
+        with Client(anne) as client:
+            base = client.fetch_version(timeout=60)
+            with pytest.raises(UpdateRefusedError):
+                client.submit_update(base, {"trunk": base.tensors["trunk"] + np.nan}, {"trunk": 1})
+        submit_increment(bert, {"trunk": 1}, {f"common{index}": 1 for index in range(16)})
+
+        expect(page.locator("#latest")).to_have_text(str(cluster.close_round()))
+
+        expect(locate_site(page, "anne")).to_contain_text(
+            re.compile(r"refused\s+Refused in round 1: non_finite.*lower its learning", re.DOTALL)
+        )
+        expect(page.locator("#curves figure", has_text="common")).to_have_count(16)
+        expect(page.locator("#omitted-curves")).to_have_count(0)
+
+        submit_increment(anne, {"trunk": 1}, {f"rare{index}": 1 for index in range(50)})
+        cluster.close_round()
+
+        expect(page.locator("#omitted-curves")).to_contain_text("the 2 metrics")
+        expect(locate_site(page, "anne")).not_to_contain_text("efused")
 
 
 def test_curves_have_marks_and_many_holds_are_grouped(tmp_path, browser):
@@ -174,5 +208,10 @@ def test_the_page_has_a_bounded_size_with_4000_sites(tmp_path, browser):
             assert page.locator("*").count() < 1000
             page.get_by_role("button", name="Next").click()
             expect(names.first).to_contain_text(records[PAGE_SIZE].name)
+            page.reload()
+            expect(page.locator("#sites nav")).to_contain_text("page 2 of 400")
             page.locator("#filter").press_sequentially("XRAY 3999")
             expect(names).to_have_text(["site-3999 xray"])
+            page.reload()
+            expect(names).to_have_text(["site-3999 xray"])
+            expect(page.locator("#filter")).to_have_value("XRAY 3999")

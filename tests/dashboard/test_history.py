@@ -45,7 +45,9 @@ def test_many_one_time_metrics_do_not_displace_a_regular_one():
         for number in (1, 2)
     ]
 
-    names = [curve.name for curve in build_curves(summaries)]
+    curves, omitted_names = history.select_curves(build_curves(summaries))
 
+    names = [curve.name for curve in curves]
+    assert len({*names, *omitted_names}) == 129
     assert len(names) == history.MAX_CURVE_COUNT
     assert "loss" in names

@@ -13,7 +13,7 @@ from blockfed.server.replica.history import History
 
 RECENT_VERSION_COUNT = 30
 MAX_SAMPLE_COUNT = 128
-MAX_CURVE_COUNT = 12
+MAX_CURVE_COUNT = 64
 CURVE_WIDTH, CURVE_HEIGHT = 300, 100
 
 
@@ -94,7 +94,6 @@ def select_numbers(latest_number: int) -> list[int]:
 
 
 def build_curves(summaries: Sequence[VersionSummary]) -> list[Curve]:
-    """Return the curves of the metrics that were reported in the most versions."""
     values: dict[str, dict[int, float]] = defaultdict(dict)
     for summary in summaries:
         for name, value in summary.metrics.items():
@@ -102,8 +101,14 @@ def build_curves(summaries: Sequence[VersionSummary]) -> list[Curve]:
         for number, means in summary.evaluations.items():  # a later ledger has more reports
             for name, value in means.items():
                 values[f"{name} (evaluation)"][number] = value
-    names = sorted(values, key=lambda name: (-len(values[name]), name))[:MAX_CURVE_COUNT]
-    return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(names)]
+    return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(values)]
+
+
+def select_curves(curves: Sequence[Curve]) -> tuple[list[Curve], list[str]]:
+    """Return the curves with the most versions, and the names of the others."""
+    ranked = sorted(curves, key=lambda curve: -len(curve.values))
+    omitted_names = {curve.name for curve in ranked[MAX_CURVE_COUNT:]}
+    return [curve for curve in curves if curve.name not in omitted_names], sorted(omitted_names)
 
 
 def list_marks(

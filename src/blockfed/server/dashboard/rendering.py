@@ -16,6 +16,7 @@ from blockfed.server.dashboard.history import (
     VersionSummary,
     build_curves,
     list_marks,
+    select_curves,
 )
 from blockfed.server.dashboard.sites import NEEDS_ATTENTION, SITE_STATES, build_rows, select_page
 
@@ -36,6 +37,7 @@ class Overview:
         self._rows = build_rows(activities, absence_seconds, rounds)
         state_counts = Counter(row.state for row in self._rows)
         update_counts = {summary.number: float(summary.update_count) for summary in rounds}
+        curves, omitted_names = select_curves(build_curves(summaries))
         self._context = {
             "status": status,
             "replicas": status.replicas,
@@ -44,8 +46,8 @@ class Overview:
             "round_count": len(recent_rounds),
             "state_counts": {state: state_counts[state] for state in SITE_STATES},
             "attention_count": sum(row.needs_attention for row in self._rows),
-            "curves": build_curves(summaries)
-            + ([Curve("Sites counted", update_counts)] if rounds else []),
+            "omitted_curve_names": omitted_names,
+            "curves": curves + ([Curve("Sites counted", update_counts)] if rounds else []),
             "marks": list_marks(summaries, activities, status.version_names),
         }
 
@@ -57,7 +59,11 @@ class Overview:
 
 def render_outage(replicas: dict[str, ReplicaStatus | None]) -> DashboardView:
     context = {"status": None, "replicas": replicas, "alerts": {"round": [OUTAGE_ALERT]}}
-    return DashboardView(has_leader=False, regions=_render_regions(("alerts", "replicas"), context))
+    regions = _render_regions(("alerts", "replicas"), context)
+    regions["summary"] = _environment.get_template("outage.html").render(
+        context, silent_names=[name for name, status in replicas.items() if not status]
+    )
+    return DashboardView(has_leader=False, regions=regions)
 
 
 def format_duration(seconds: float) -> str:

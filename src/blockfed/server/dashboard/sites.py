@@ -7,6 +7,7 @@ from functools import cached_property
 
 from blockfed.model.ledger import HoldReason
 from blockfed.protocol.activity import Contribution, SiteActivities, SiteActivity, SiteFilter
+from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.sites import Refusal
 from blockfed.server.dashboard.history import VersionSummary
@@ -20,16 +21,48 @@ SITE_STATES = (
 NEEDS_ATTENTION = "needs attention"  # a further value of `SiteFilter.state`
 BUDGET_WARNING_FRACTION = 0.9
 MISSED_VERSION_LIMIT = 3
+# The refusals that recur until someone acts. After any other, the site's next update can count.
+REMEDIES = {
+    RefusalReason.NON_FINITE_VALUE: (
+        "Ask the site to check its inputs for NaN, and to lower its learning rate or clip its "
+        "gradients."
+    ),
+    RefusalReason.VALUE_OUT_OF_RANGE: (
+        "Ask the site to check the scale of its inputs, and to lower its learning rate."
+    ),
+    RefusalReason.NORM_OUTLIER: (
+        "Ask the site to check its learning rate and the scale of its inputs, and to report its "
+        "step_count. If the update is valid, raise rounds.max_norm_ratio."
+    ),
+    RefusalReason.SCHEMA_MISMATCH: "Ask the site to compare its model with a fetched version.",
+    RefusalReason.BLOCK_NOT_PERMITTED: (
+        "Permit the block with `blockfed site update`, or ask the site to omit it."
+    ),
+    RefusalReason.INVALID_EXAMPLE_COUNT: (
+        "Ask the site to count examples, not tokens. If it is that large, raise "
+        "rounds.max_count_ratio."
+    ),
+    RefusalReason.MASKING_REQUIRED: "Ask the site to run `blockfed site mask-setup`.",
+}
 
 
 @dataclass(frozen=True)
 class SiteRow:
     site: SiteActivity
-    state: str
+    absence_seconds: float
     expected_blocks: Sequence[str]  # those that it could train now
     last_round_number: int  # of the latest version that a round produced
     first_bases: Mapping[str, int]  # by block that was appended or frozen: the first that offers it
     parameter_blocks: frozenset[str]
+
+    @cached_property
+    def state(self) -> str:
+        state = _get_site_state(self.site, self.absence_seconds)
+        return "refused" if state == "training" and self.remedy else state
+
+    @property
+    def remedy(self) -> str | None:
+        return REMEDIES.get(self.refusal.reason) if self.refusal else None
 
     @property
     def last_contribution(self) -> Contribution | None:
@@ -137,7 +170,7 @@ def build_rows(
     rows = [
         SiteRow(
             site,
-            _get_site_state(site, absence_seconds),
+            absence_seconds,
             _list_expected_blocks(site, activities.block_modalities),
             rounds[-1].number if rounds else 0,
             first_bases,

@@ -1,21 +1,32 @@
 const REFRESH_MILLISECONDS = 2000;
 const STALE_MILLISECONDS = 10_000;
 const TIMEOUT_MILLISECONDS = 60_000;
+const TEXT_FILTER_KEYS = ["text", "state", "missing_block"];
 const filterInput = document.getElementById("filter");
 const connection = document.getElementById("connection");
 
-let siteFilter = { text: filterInput.value };
+let siteFilter = readFilter();
 let isRefreshing = false;
 let answeredAt = Date.now();
 let currentAt = null; // of the last view that had a leader
 let hasLeader = true;
 let errorMessage = "";
 
+function readFilter() {
+  const parameters = new URLSearchParams(location.search);
+  const pageIndex = Number(parameters.get("page_index"));
+  const filter = { page_index: Number.isSafeInteger(pageIndex) ? Math.max(pageIndex, 0) : 0 };
+  for (const key of TEXT_FILTER_KEYS) {
+    filter[key] = (parameters.get(key) ?? "").slice(0, filterInput.maxLength);
+  }
+  return filter;
+}
+
 // The session key is in local storage: a cookie would also reach every other port of this host.
 async function redeemToken() {
   const token = location.hash.slice(1);
   if (!token) return;
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(null, "", location.pathname + location.search);
   const response = await fetch("session", { method: "POST", headers: { Authorization: token } });
   if (response.ok) localStorage.setItem("session", await response.text());
 }
@@ -90,6 +101,8 @@ async function refreshView() {
 function changeFilter(changes) {
   siteFilter = { ...siteFilter, page_index: 0, ...changes };
   if (filterInput.value !== siteFilter.text) filterInput.value = siteFilter.text;
+  const query = new URLSearchParams(Object.entries(siteFilter).filter(([, value]) => value));
+  history.replaceState(null, "", query.size ? `?${query}` : location.pathname);
   refreshView();
 }
 
@@ -99,6 +112,7 @@ function handleClick(event) {
   if (target) document.getElementById(target).scrollIntoView();
 }
 
+filterInput.value = siteFilter.text;
 await redeemToken();
 window.addEventListener("hashchange", redeemToken);
 document.addEventListener("click", handleClick);
