@@ -5,7 +5,7 @@ from typing import Annotated
 from pydantic import Field
 
 from blockfed.model.record import OMIT_IF_NONE, Name, Record
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, Call, Empty, Role
 
 MAX_REGION_COUNT = 16
 DEFAULT_GROUP_NAME = ""  # of the workers without a region
@@ -30,3 +30,7 @@ class RegionInfo(Record):
 
 class RegionList(Record):
     regions: tuple[RegionInfo, ...]
+
+
+# Served by the coordinator, from feature level 4.
+GET_REGIONS = Call("/v1/regions", {Role.SITE, Role.OPERATOR}, Empty, RegionList)

@@ -22,6 +22,8 @@ class VoteRequest(Record):
     record: VersionRecord
     routing: Routing | None  # where the new chunks are
     is_early: Annotated[bool, OMIT_IF_EMPTY] = False  # the vote is discarded, so nothing is reread
+    # From feature level 4, by region: the workers that have acknowledged `Distribute`.
+    region_routings: Annotated[dict[str, Routing], OMIT_IF_EMPTY] = {}
 
     def encode(self) -> bytes:
         """Every replica and every poll get the same message, which may take a second to encode."""

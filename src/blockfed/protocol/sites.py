@@ -270,6 +270,7 @@ class SiteProfile(Record):
     upload_encodings: tuple[str, ...] = ()  # the most exact first; if empty, the schema's
     frozen_blocks: tuple[str, ...] = ()
     is_masked: Annotated[bool, OMIT_IF_EMPTY] = False  # whether secure aggregation is enabled
+    region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # as in `VersionOffer`
 
 
 class MaskingParameters(Record):

@@ -235,6 +235,7 @@ PREPARE = define_command("prepare", Prepare, PrepareReply)
 COMPACT = define_command("compact", Compact, Empty)
 FOLD = define_command("fold", Fold, Empty)
 FINALIZE = define_command("finalize", Finalize, FinalizeReply)
+DISTRIBUTE = define_command("distribute", Distribute, Empty)
 # Served by workers, for other workers.
 BACK_UP_ACCUMULATORS = Upload("/v1/accumulators/put", {Role.WORKER}, Command, Empty)
 READ_PARTIAL_SUMS = Download(

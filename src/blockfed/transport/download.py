@@ -1,13 +1,15 @@
 """Verified downloads of chunks, whole or as steps, for sites, workers and replicas alike."""
 
+import math
 import random
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple, Protocol
 
 from blockfed.codec.steps import rebuild_chunk, select_chain
+from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Payload
 from blockfed.model.layout import Chunk
@@ -16,8 +18,11 @@ from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Network, replace_addresses
 from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest, Routing
+from blockfed.transport.server_links import MAX_REMOTE_STREAM_COUNT
 from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
 from blockfed.transport.work_queue import Batch
+
+LOCAL_RETRY_SECONDS = 60  # after a failure, until a replica of this region is preferred again
 
 StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
 
@@ -61,6 +66,9 @@ class ChunkDownloader:
         self.stream_count = stream_count
         self._replicas = random.sample(replicas, len(replicas))  # the last to fail is last
         self.unresponsive_replicas: set[Address] = set()  # not answering other calls; tried last
+        self.local_replica_names: Collection[str] = ()  # in this region; tried first
+        self.has_remote_replicas = False  # if true, the others are read over parallel streams
+        self._failure_times: dict[str, float] = {}  # by replica name
 
     def move_replicas(self, addresses: Sequence[Address]) -> None:
         self._replicas = replace_addresses(self._replicas, addresses)
@@ -140,17 +148,28 @@ class ChunkDownloader:
     async def _read_replicas(self, download: "_Download", reply_count: int) -> RequestError | None:
         """Return None once `reply_count` replicas have answered, or else the last error."""
         last_error = None
-        for address in sorted(self._replicas, key=self.unresponsive_replicas.__contains__):
+        for address in sorted(self._replicas, key=self._rank_replica):
             revisions = list(download.remaining.values())
+            read = partial(download.read_revisions, address, network=self._network)
             try:
-                await download.read_revisions(address, revisions, self._network)
+                if self.has_remote_replicas and address.node not in self.local_replica_names:
+                    count = min(len(revisions), MAX_REMOTE_STREAM_COUNT)
+                    await run_all(read(revisions[index::count]) for index in range(count))
+                else:
+                    await read(revisions)
             except RequestError as error:
                 last_error = error
                 self._replicas.sort(key=address.__eq__)
+                self._failure_times[address.node] = get_monotonic_time()
             else:
                 if not (reply_count := reply_count - 1):
                     return None
         return last_error
+
+    def _rank_replica(self, address: Address) -> tuple[bool, bool]:
+        retry_at = self._failure_times.get(address.node, -math.inf) + LOCAL_RETRY_SECONDS
+        is_preferred = address.node in self.local_replica_names and get_monotonic_time() > retry_at
+        return address in self.unresponsive_replicas, not is_preferred
 
 
 @dataclass(frozen=True)

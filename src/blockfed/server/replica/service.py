@@ -7,6 +7,7 @@ import secrets
 import shutil
 from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -46,6 +47,7 @@ from blockfed.server.replica.version_store import VersionStore
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.file_limit import FileLimit
+from blockfed.transport.server_links import compute_congestion_seconds
 
 POLL_INTERVAL_SECONDS = 0.25
 VOTE_POLL_SECONDS = 2
@@ -104,9 +106,11 @@ class Replica:
         records = RecordStore(data_directory)
         self._chunks = ChunkStore(data_directory / "chunks", keeps_reserve=True)
         self.history = History(records, network, peers)
-        downloader = ChunkDownloader(
-            network, peers, federation.cluster.worker_timeout_seconds, MAX_PARALLEL_STREAMS
-        )
+        timeout = federation.cluster.worker_timeout_seconds
+        if region:  # a worker of the region sends nothing until a whole chunk has reached it
+            timeout += compute_congestion_seconds(federation.layout.size)
+        downloader = ChunkDownloader(network, peers, timeout, MAX_PARALLEL_STREAMS)
+        downloader.has_remote_replicas, self._downloader = region is not None, downloader
         self._version_store = VersionStore(
             federation.layout, self._chunks, records, self.history, downloader
         )
@@ -177,6 +181,8 @@ class Replica:
                 self.state, self._is_registered = state, True
                 self._version_before_read = known_version
                 self._version_store.feature_level = state.feature_level if state else 0
+                regions = state.replica_regions.items() if state else ()
+                self._downloader.local_replica_names = [n for n, r in regions if r == self.region]
                 if state and state.lost_versions:
                     self._witnesses.disk_evidence.record_accepted_loss(state.lost_versions[-1][1])
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
@@ -332,9 +338,7 @@ class Replica:
             if manifest.parent_id:
                 await self.history.load_chain(manifest.parent_id)
                 await self.history.save_records()
-            await self._version_store.store_candidate(
-                request.record, request.routing, is_early=request.is_early
-            )
+            await self._copy_candidate(request)
         except (RequestError, StoreUnavailableError) as error:
             return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
         except OSError as error:
@@ -342,6 +346,20 @@ class Replica:
             return RequestError(ErrorCode.STORAGE_FULL, f"{self.name} declines: {error}")
         self._alerts.pop("vote", None)
         return None
+
+    async def _copy_candidate(self, request: VoteRequest) -> None:
+        """Prefer the workers of this region, so that the steps cross to it only once."""
+        store = partial(
+            self._version_store.store_candidate, request.record, is_early=request.is_early
+        )
+        routing = request.region_routings.get(self.region or "", request.routing)
+        if routing != request.routing:
+            try:
+                await store(routing)
+                return
+            except RequestError as error:
+                logger.info("the workers of region %s lack the candidate: %s", self.region, error)
+        await store(request.routing)
 
     async def _read_chain(self, _: Peer, request: ChainRequest) -> Chain:
         return Chain(records=tuple(await self.history.serve_chain(request)))

@@ -1,8 +1,9 @@
 """Committed and candidate chunks, by digest. What is missing is read from a replica."""
 
 import asyncio
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 
+from blockfed.concurrency import Signal
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest
@@ -27,12 +28,24 @@ class ChunkCache:
         self._unpinned: dict[Digest, memoryview] = {}
         self._unpinned_bytes = 0
         self._unpinned_budget = MIN_UNPINNED_BYTES
+        self._chunks: Mapping[int, StoredChunk] = {}
+        self._successors: Mapping[int, StoredChunk] = {}  # of `_chunks`, from other groups
+        self._expected_digests: set[Digest] = set()  # of those; a reader waits for their arrival
+        self._arrived = Signal()
 
     def pin_chunks(self, layout: Layout, chunks: Mapping[int, StoredChunk]) -> None:
-        """Make `chunks`, with their optimizer state and their steps, the only pinned ones."""
+        """Make `chunks`, with their optimizer state and their steps, the only pinned ones.
+
+        An unchanged chunk keeps its successor, so that a commit copies no early candidate again.
+        """
+        self._successors = {
+            i: stored
+            for i, stored in self._successors.items()
+            if chunks.get(i) == self._chunks.get(i)
+        }
+        self._chunks = chunks
         self._state_digests = [d for stored in chunks.values() for d in stored.state_digests]
-        steps = (s for i, stored in chunks.items() for s in stored.list_steps(layout.chunks[i]))
-        digests = [*self._state_digests, *(step.digest for step in steps)]
+        digests = [*_list_digests(layout, chunks), *_list_digests(layout, self._successors)]
         self._pinned = {digest: self._get_payload(digest) for digest in digests}
         # About what sites ask of it as the alternate of other workers.
         shard_bytes = sum(layout.chunks[index].size for index in chunks)
@@ -40,6 +53,24 @@ class ChunkCache:
 
     def add_pinned_chunks(self, payloads: Mapping[Digest, memoryview]) -> None:
         self._pinned.update(payloads)
+
+    def expect_chunks(self, layout: Layout, chunks: Mapping[int, StoredChunk]) -> None:
+        """Pin `chunks` too. Until `stop_expecting`, their readers wait for `store_payload`."""
+        self._successors = chunks
+        self._pinned |= {d: self._get_payload(d) for d in _list_digests(layout, chunks)}
+        self.stop_expecting()
+        for index, stored in chunks.items():
+            digests = list(stored.state_digests)
+            if not self.has_payload(stored.digest):
+                digests += (step.digest for step in stored.list_steps(layout.chunks[index])[-1:])
+            self._expected_digests.update(d for d in digests if not self.has_payload(d))
+
+    def stop_expecting(self) -> None:
+        self._expected_digests.clear()
+        self._arrived.notify()
+
+    def has_payload(self, digest: Digest) -> bool:
+        return self._get_payload(digest) is not None
 
     def list_missing_digests(self) -> list[Digest]:
         """Steps are read only on demand, because no replica needs to have them."""
@@ -62,7 +93,7 @@ class ChunkCache:
 
         async def store_chunk(digest: Digest, payload: memoryview) -> None:
             payloads[digest] = payload
-            self._store_payload(digest, payload)
+            self.store_payload(digest, payload)
 
         if missing := find_missing():
             is_pinned = self._pinned.keys() >= set(missing)
@@ -81,11 +112,14 @@ class ChunkCache:
         loaded: dict[Digest, memoryview] = {}
         loaded_end = 0  # `loaded` has what exists of the missing chunks before this index
         for index, digest in enumerate(digests):
+            while digest in self._expected_digests:
+                await self._arrived.wait()
             if (payload := self._get_payload(digest)) is None:
                 if index >= loaded_end:
                     loaded_end = index + CHUNKS_PER_STREAM_READ
+                    page = [d for d in digests[index:loaded_end] if d not in self._expected_digests]
                     # A reader asks every replica itself for a whole chunk that is omitted here.
-                    loaded = await self.load_chunks(digests[index:loaded_end], use_majority=True)
+                    loaded = await self.load_chunks(page, use_majority=True)
                 payload = loaded.get(digest)
             if payload is not None:
                 yield Frame(index, payload)
@@ -94,7 +128,10 @@ class ChunkCache:
         payload = self._pinned.get(digest)
         return self._unpinned.get(digest) if payload is None else payload
 
-    def _store_payload(self, digest: Digest, payload: memoryview) -> None:
+    def store_payload(self, digest: Digest, payload: memoryview) -> None:
+        if digest in self._expected_digests:
+            self._expected_digests.remove(digest)
+            self._arrived.notify()
         if digest in self._pinned:
             self._pinned[digest] = payload
         elif digest not in self._unpinned:
@@ -102,3 +139,9 @@ class ChunkCache:
             self._unpinned_bytes += len(payload)
             while self._unpinned_bytes > self._unpinned_budget:
                 self._unpinned_bytes -= len(self._unpinned.pop(next(iter(self._unpinned))))
+
+
+def _list_digests(layout: Layout, chunks: Mapping[int, StoredChunk]) -> Iterator[Digest]:
+    for index, stored in chunks.items():
+        yield from stored.state_digests
+        yield from (step.digest for step in stored.list_steps(layout.chunks[index]))

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
@@ -24,6 +24,8 @@ from blockfed.protocol.workers import (
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.aggregators import Aggregator
 from blockfed.server.worker.cache import ChunkCache
+from blockfed.server.worker.reduction import reduce_sums
+from blockfed.server.worker.shard import Shard
 
 
 class _Result(NamedTuple):
@@ -43,10 +45,15 @@ class Finalizer:
         self._results: dict[int, tuple[object, _Result | None]] = {}
 
     async def finalize_chunks(
-        self, command: Finalize, chunks: Iterable[Chunk], aggregator: Aggregator
+        self, command: Finalize, shard: Shard, aggregator: Aggregator
     ) -> FinalizeReply:
         """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
-        chunks = [chunk for chunk in chunks if chunk.block in _select_weights(command, chunk)]
+        root_indexes = set(shard.chunks if command.root_indexes is None else command.root_indexes)
+        chunks = [
+            chunk
+            for chunk in shard.chunks.values()
+            if chunk.index in root_indexes and chunk.block in _select_weights(command, chunk)
+        ]
         inputs = {chunk.index: _list_inputs(command, chunk) for chunk in chunks}
         results = {i: entry for i, entry in self._results.items() if entry[0] == inputs.get(i)}
         self._results = results
@@ -58,26 +65,26 @@ class Finalizer:
         payloads = await self._cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():
             raise RequestError(ErrorCode.MISSING_STATE, f"no replica has chunk {min(missing)}")
-        accumulators = {
-            chunk.index: self._accumulators.get_values(chunk, command.last_batch_ids[chunk.block])
-            for chunk in chunks
-            if chunk.index not in results
-        }
-        decode_sum = await aggregator.load_decoder(command, accumulators)
+
+        async def compute_results(sums: dict[int, Values]) -> None:
+            decode_sum = await aggregator.load_decoder(command, sums)
+            for chunk in [shard.chunks[index] for index in sums]:
+                total_weight = _select_weights(command, chunk)[chunk.block]
+                weighted_sum = decode_sum(chunk, sums.pop(chunk.index), total_weight)
+                if weighted_sum is not None:
+                    result = self._compute_result(command, chunk, weighted_sum, payloads)
+                    results[chunk.index] = inputs[chunk.index], result
+                    await asyncio.sleep(0)
+
+        missing_chunks = [chunk for chunk in chunks if chunk.index not in results]
+        await reduce_sums(command, shard, self._accumulators, missing_chunks, compute_results)
         new_chunks = {}
         squared_step_norms: dict[str, float] = defaultdict(float)
         non_finite_blocks, undecodable_blocks = set(), set()
         for chunk in chunks:
             if chunk.index not in results:
-                accumulator = accumulators[chunk.index]
-                total_weight = _select_weights(command, chunk)[chunk.block]
-                if (weighted_sum := decode_sum(chunk, accumulator, total_weight)) is None:
-                    undecodable_blocks.add(chunk.block)
-                    continue
-                result = self._compute_result(command, chunk, weighted_sum, payloads)
-                results[chunk.index] = inputs[chunk.index], result
-                await asyncio.sleep(0)
-            if result := results[chunk.index][1]:
+                undecodable_blocks.add(chunk.block)
+            elif result := results[chunk.index][1]:
                 self._cache.add_pinned_chunks(result.payloads)
                 new_chunks[chunk.index] = result.stored
                 squared_step_norms[chunk.block] += result.squared_step_norm
@@ -118,12 +125,14 @@ def _select_weights(command: Finalize, chunk: Chunk) -> Mapping[str, float]:
 
 def _list_inputs(
     command: Finalize, chunk: Chunk
-) -> tuple[StoredChunk, SequenceId, float, Encoding | None, dict[str, object]]:
+) -> tuple[StoredChunk, list[SequenceId | None], float, Encoding | None, dict[str, object]]:
     """Return everything in `command` that the chunk's result depends on."""
     total_weight = _select_weights(command, chunk)[chunk.block]
     old = command.owned_chunks[chunk.index]
     optimizer = settings.model_dump() if (settings := command.optimizers.get(chunk.block)) else {}
-    return old, command.last_batch_ids[chunk.block], total_weight, command.step_encoding, optimizer
+    batch_ids = [sums.last_batch_ids.get(chunk.block) for sums in command.remote_sums]
+    batch_ids.append(command.last_batch_ids.get(chunk.block))
+    return old, batch_ids, total_weight, command.step_encoding, optimizer
 
 
 def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_count: int) -> _Result:

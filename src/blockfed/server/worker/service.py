@@ -24,6 +24,7 @@ from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.aggregators import create_aggregator
 from blockfed.server.worker.attestation import persist_attestations, read_worker_attestation
 from blockfed.server.worker.cache import CHUNKS_PER_READ, ChunkCache
+from blockfed.server.worker.distribution import Distributor
 from blockfed.server.worker.finalizer import Finalizer
 from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.server.worker.persistence_handlers import PersistenceHandlers
@@ -76,6 +77,7 @@ class Worker:
         self._is_draining = False
         self._logged_refusals: set[str] = set()
         self._changed = Signal()
+        self._distributor = Distributor(self._layout, self._cache, self._downloader)
 
         self.router = router = Router(self._state.check_peer)
         router.get_revoked_ids = self._state.get_revoked_ids
@@ -89,6 +91,7 @@ class Worker:
         router.add_call(workers.COMPACT, self._compact_uploads)
         router.add_call(workers.FOLD, self._fold_batch)
         router.add_call(workers.FINALIZE, self._finalize_chunks)
+        router.add_call(workers.DISTRIBUTE, self._distribute_chunks)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
         router.add_download(workers.READ_PARTIAL_SUMS, self._read_partial_sums)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
@@ -105,6 +108,7 @@ class Worker:
         await run_until_first(
             *map(self._maintain_registration, self._replicas),
             self._warm_cache(),
+            self._distributor.run(),
             self._persistence_handlers.monitor_mirror(),
             persist_attestations(self.disk.directory, self._state, self._changed),
             self._persisted.run(self._state.is_persisted_obsolete),
@@ -223,6 +227,8 @@ class Worker:
         )
         self._state.shard, self._state.mirror = shard, command.mirror
         self.staging.remove_moved_chunks(shard.chunks)
+        self._downloader.local_replica_names = command.local_replica_names
+        self._downloader.has_remote_replicas = self.info.region is not None
         self._cache.pin_chunks(self._layout, command.owned_chunks)
         self._changed.notify()
         await shard.restore_accumulators()
@@ -255,8 +261,13 @@ class Worker:
         return Empty()
 
     async def _finalize_chunks(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
-        chunks = self._state.get_shard(command).chunks.values()
-        return await self._finalizer.finalize_chunks(command, chunks, self._aggregator)
+        shard = self._state.get_shard(command)
+        return await self._finalizer.finalize_chunks(command, shard, self._aggregator)
+
+    async def _distribute_chunks(self, _: Peer, command: workers.Distribute) -> Empty:
+        self._state.get_shard(command)
+        self._distributor.start_download(command)
+        return Empty()
 
     async def _store_backup(self, _: Peer, command: Command, frames: FrameReader) -> Empty:
         self._state.fence_command(command)

@@ -1,12 +1,12 @@
 """The computations on one worker's chunks: restore, and fold with backup."""
 
 import asyncio
-from collections.abc import AsyncIterator, Iterable, Iterator, Mapping
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 
 import numpy as np
 
-from blockfed.codec.kernels import encode_values, view_bytes, view_values
+from blockfed.codec.kernels import Values, encode_values, view_bytes, view_values
 from blockfed.codec.summation import WeightedSum, add_terms, sum_terms
 from blockfed.concurrency import run_all
 from blockfed.model.codec import Encoding, Payload
@@ -14,6 +14,7 @@ from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Frame, Network
+from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import (
     BACK_UP_ACCUMULATORS,
     READ_ACCUMULATORS,
@@ -24,19 +25,19 @@ from blockfed.protocol.workers import (
     Compact,
     Fold,
     FoldMember,
+    LastBatchIds,
     ReadAccumulators,
     ReadPartialSums,
     WorkerInfo,
 )
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.staging import Staging
+from blockfed.transport.server_links import compute_congestion_seconds
 
 # TCP shares a link by streams. With one beside dozens of uploads, a batch would take seconds,
 # during which its staging memory admits nobody. See journal/batch-latency.md.
 MAX_BACKUP_STREAMS = 12
 MIN_BACKUP_STREAM_BYTES = 3 << 20
-CONGESTED_BYTES_PER_SECOND = 3e6
-MAX_CONGESTION_SECONDS = 12
 
 
 class Shard:
@@ -59,10 +60,10 @@ class Shard:
         self._network = network
         # The uploads of a large shard can stall one connection to a healthy peer for seconds, and
         # its suspension costs far more. The leader still finds a lost worker in `peer_timeout`.
-        congestion_seconds = sum(c.size for c in self.chunks.values()) / CONGESTED_BYTES_PER_SECOND
-        self.peer_timeout = peer_timeout + min(congestion_seconds, MAX_CONGESTION_SECONDS)
+        shard_bytes = sum(chunk.size for chunk in self.chunks.values())
+        self.peer_timeout = peer_timeout + compute_congestion_seconds(shard_bytes)
         self._accumulators = accumulators
-        self._sum_encoding = sum_encoding
+        self.sum_encoding = sum_encoding
 
     async def restore_accumulators(self) -> None:
         await run_all(map(self._copy_accumulators, self._assignment.sources))
@@ -133,7 +134,7 @@ class Shard:
             ) as frames:
                 while header := await frames.read_header():
                     values = view_values(await frames.read_payload())
-                    sums[header.index] = encode_values(values, self._sum_encoding)
+                    sums[header.index] = encode_values(values, self.sum_encoding)
         if list(sums) != request.list_chunk_indexes():
             detail = f"{delegate.address} did not send the requested partial sums"
             raise RequestError(ErrorCode.MISSING_STATE, detail)
@@ -162,8 +163,23 @@ class Shard:
 
     async def _copy_accumulators(self, source: AccumulatorSource) -> None:
         last_batch_ids = self._assignment.last_batch_ids
+
+        def store_values(index: int, values: Values) -> None:
+            batch_id = last_batch_ids[self._layout.chunks[index].block]
+            self._accumulators.store_values(index, batch_id, values)
+
+        await self.read_accumulators(self.id, source, last_batch_ids, store_values)
+
+    async def read_accumulators(
+        self,
+        sequence_id: SequenceId,
+        source: AccumulatorSource,
+        last_batch_ids: LastBatchIds,
+        store: Callable[[int, Values], None],
+    ) -> None:
+        """Pass each chunk index of `source` and its accumulator to `store`, once, or raise."""
         request = ReadAccumulators(
-            sequence_id=self.id,
+            sequence_id=sequence_id,
             worker_id=source.worker.worker_id,
             last_batch_ids=last_batch_ids,
             chunk_indexes=source.chunk_indexes,
@@ -172,10 +188,12 @@ class Shard:
             async with self._network.download(
                 source.worker.address, READ_ACCUMULATORS, request, self.peer_timeout
             ) as frames:
-                while header := await frames.read_header():
-                    batch_id = last_batch_ids[self._layout.chunks[header.index].block]
-                    values = view_values(await frames.read_payload())
-                    self._accumulators.store_values(header.index, batch_id, values)
+                for index in source.chunk_indexes:
+                    if not (header := await frames.read_header()) or header.index != index:
+                        detail = f"{source.worker.address} sent no accumulator of chunk {index}"
+                        raise RequestError(ErrorCode.MISSING_STATE, detail)
+                    store(index, view_values(await frames.read_payload()))
+                await frames.read_header()  # the end, after which the connection can be reused
 
 
 def _select_members(

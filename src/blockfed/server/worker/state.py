@@ -57,6 +57,9 @@ class WorkerState:
         is_authentic = self.reconcile and is_grant_authentic(grant, self.reconcile.grant_key)
         if not is_authentic or (peer.role is Role.SITE and grant.site != peer.name):
             raise RequestError(ErrorCode.FORBIDDEN, f"the grant was not issued to {peer.name!r}")
+        if (name := grant.claims.group_name) != self.info.group_name:
+            detail = f"the grant is for group {name!r}, not {self.info.group_name!r}"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail)  # a restart has changed the group
 
     def get_grant_key(self) -> str:
         if self.reconcile is None:
