@@ -6,12 +6,13 @@ import os
 import socket
 import subprocess
 import sys
+import time
 
 import pytest
 
 from blockfed.testing import relay_process
 from blockfed.testing.faults.experiment import poll_until
-from blockfed.testing.relay import Relay
+from blockfed.testing.relay import RegionLink, Relay
 from blockfed.testing.relay_process import HOST, SITES
 
 # Connects from a child process, as a replica's etcd member does, and sends each line of its input.
@@ -114,6 +115,28 @@ def test_exited_node_refuses_connections_until_it_restarts(network):
             receive_bytes(listener.accept()[0]) != b"request"
         ):  # skips the last probe's connection
             pass
+
+
+def test_link_between_regions_delays_limits_and_counts_only_its_own_bytes(network):
+    relay, listener, local_address = network
+    with socket.create_server((HOST, 0)) as reservation:
+        remote_address = reservation.getsockname()
+    relay.add_link(RegionLink(regions=("us", "eu"), round_trip_ms=200, mbit_per_second=1.6))
+    relay.set_region("server", "us")
+    relay.set_region("remote", "eu")
+    relay.add_route("server", remote_address[1], listener.getsockname()[1], "remote")
+    content = os.urandom(40_000)  # 0.2 s at that rate
+
+    for address in (local_address, remote_address):
+        started_at, site = time.monotonic(), socket.create_connection(address, timeout=30)
+        site.sendall(content)
+        site.shutdown(socket.SHUT_WR)
+        with listener.accept()[0] as server, server.makefile("rb") as request:
+            server.sendall(request.read())
+        assert site.makefile("rb").read() == content
+
+    assert time.monotonic() - started_at >= 0.6
+    assert relay.count_link_bytes() == 2 * len(content)
 
 
 def test_both_inode_lookups_find_the_callers_socket():

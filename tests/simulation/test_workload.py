@@ -3,7 +3,7 @@ from collections import Counter
 import pytest
 
 from blockfed.errors import ConfigurationError
-from blockfed.simulation.population import build_sites, partition_sites
+from blockfed.simulation.population import build_sites, list_worker_groups, partition_sites
 from blockfed.simulation.workload import load_workload, resize_sites, scale_workload
 
 BLOCKS = 'blocks = [{ name = "a", parameter_count = 10 }]\n'
@@ -138,3 +138,22 @@ def test_pause_is_proportional_to_the_sites_float32_bytes():
 def test_pause_is_two_seconds_for_each_gigabyte_of_a_sites_blocks():
     for site in build_sites(load_workload("tuvara")):
         assert site.pause_seconds == pytest.approx(2 * site.update_bytes / 1e9)
+
+
+def test_regions_divide_sites_and_workers_by_their_shares():
+    workload = load_workload("tuvara-global")
+
+    regions = [site.region for site in build_sites(workload)]
+
+    assert [regions.count(name) for name in workload.regions] == [220, 120, 60]
+    for worker_count, expected_counts in [(20, [11, 6, 3]), (2, [2, 2, 2])]:
+        groups = list_worker_groups(workload, worker_count)
+        assert [groups.count(name) for name in workload.regions] == expected_counts
+
+
+def test_regions_without_a_link_are_refused(tmp_path):
+    path = tmp_path / "workload.toml"
+    path.write_text('extends = "tuvara-global"\nregion_links = []')
+
+    with pytest.raises(ConfigurationError, match="one entry for each pair of regions"):
+        load_workload(str(path))

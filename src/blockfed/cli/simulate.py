@@ -25,7 +25,8 @@ from blockfed.simulation.control import SimulationError
 from blockfed.simulation.display import print_report
 from blockfed.simulation.federation import write_federation
 from blockfed.simulation.launcher import Shard
-from blockfed.simulation.population import build_sites, partition_sites
+from blockfed.simulation.population import build_sites, list_worker_groups, partition_sites
+from blockfed.simulation.regions import LEADER_REGION, LOSS_ROUND_INDEX, LocalRegions
 from blockfed.simulation.report import Report
 from blockfed.simulation.resources import (
     SHARED_MACHINE_FRACTION,
@@ -126,6 +127,15 @@ def run_simulation(
     staging_disk: Annotated[
         int | None, _create_option(LOCAL_PANEL, "Staging disk space per worker.", **_SIZE)
     ] = None,
+    lost_region: Annotated[
+        str | None,
+        _create_option(
+            LOCAL_PANEL,
+            f"Stop the servers of this region, or of the `{LEADER_REGION}`, in the second upload.",
+            "--lose-region",
+            metavar="REGION",
+        ),
+    ] = None,
     output_directory: Annotated[
         Path | None,
         _create_option(
@@ -139,6 +149,12 @@ def run_simulation(
         str,
         _create_option(RUNNING_PANEL, "This machine's part of the sites.", metavar="INDEX/COUNT"),
     ] = "0/1",
+    region: Annotated[
+        str | None,
+        _create_option(
+            RUNNING_PANEL, "--shard divides this region's sites. The first region has the driver."
+        ),
+    ] = None,
     driver: Annotated[
         str | None, _create_option(RUNNING_PANEL, "Where shard 0 listens.", metavar="HOST:PORT")
     ] = None,
@@ -164,10 +180,18 @@ def run_simulation(
     if output_directory:
         typer.echo("\n".join(map(str, write_federation(workload, output_directory))))
         return
-    shard_index, shard_count = _parse_shard(shard, workload.site_count)
+    if region:
+        _check_region("--region", region, list(workload.regions))
+        if not (federation and driver):
+            raise ConfigurationError(f"--region {region} needs --federation and --driver")
+        all_sites = [site for site in all_sites if site.region == region]
+    if lost_region:
+        _check_region_loss(workload, lost_region, rounds, replicas)
+    shard_index, shard_count = _parse_shard(shard, len(all_sites))
+    is_driver = shard_index == 0 and (not region or region == next(iter(workload.regions)))
     if shard_count > 1 and not (federation and driver):
         raise ConfigurationError(f"--shard {shard} needs --federation and --driver")
-    if federation and any((workers, server_cores, staging_memory, staging_disk)):
+    if federation and any((workers, server_cores, staging_memory, staging_disk, lost_region)):
         raise ConfigurationError("--federation excludes the options of a new local cluster")
     driver_address = _parse_address(driver) if driver else None
     own_sites = partition_sites(all_sites, shard_count)[shard_index]
@@ -178,6 +202,7 @@ def run_simulation(
 
     tune_process()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the cluster is deleted
+    regions = None
     with contextlib.ExitStack() as stack:
         if federation is None:
             cluster = stack.enter_context(
@@ -192,13 +217,31 @@ def run_simulation(
                 )
             )
             federation = cluster.federation_directory
+            regions = LocalRegions(cluster, lost_region) if workload.region_links else None
         directories = enroll_sites(workload, own_sites, federation)
-        own_shard = Shard(workload, own_sites, directories, process_count, cores)
-        if driver_address and shard_index > 0:
+        ports = regions.add_site_routes() if regions else {}
+        own_shard = Shard(workload, own_sites, directories, process_count, cores, ports)
+        if driver_address and not is_driver:
             asyncio.run(run_follower(own_shard, driver_address))
             return
-        report = asyncio.run(run_driver(own_shard, federation, rounds, driver_address))
+        report = asyncio.run(run_driver(own_shard, federation, rounds, driver_address, regions))
     _report_results(report, as_json)
+    if lost_region and not report.rounds[-1].lost_regions:
+        raise SimulationError("the round ended before the loss of the region; raise --scale")
+
+
+def _check_region(option: str, name: str, known_names: Sequence[str]) -> None:
+    if name not in known_names:
+        raise ConfigurationError(f"{option} {name}: the workload's regions are {known_names}")
+
+
+def _check_region_loss(workload: Workload, name: str, round_count: int, replica_count: int) -> None:
+    if name != LEADER_REGION:
+        _check_region("--lose-region", name, list(workload.regions))
+    if min(len(workload.regions), replica_count) < 3 or round_count < LOSS_ROUND_INDEX + 2:
+        raise ConfigurationError(
+            f"--lose-region needs at least 3 regions, 3 replicas and {LOSS_ROUND_INDEX + 2} rounds"
+        )
 
 
 def _build_workload(
@@ -228,6 +271,8 @@ def _start_cluster(
     worker_count = worker_count or max(
         2, choose_process_count(round_bytes, cores, SHARED_MACHINE_FRACTION)
     )
+    group_names = list_worker_groups(workload, worker_count)
+    worker_count = len(group_names) or worker_count
     typer.echo(f"Starting {replica_count} replicas and {worker_count} workers", err=True)
     with tempfile.TemporaryDirectory(prefix="blockfed-simulate-") as directory:
         config_path, model_path = write_federation(workload, Path(directory))
@@ -241,7 +286,9 @@ def _start_cluster(
             or choose_staging_memory_bytes(round_bytes, workload.site_count, worker_count),
             staging_disk_bytes=staging_disk_bytes,
             server_cores=cores,
-            partitionable=False,
+            partitionable=bool(workload.region_links),
+            regions=group_names,
+            region_links=workload.region_links,
             planned_site_count=workload.site_count,
         ) as cluster:
             model_path.unlink()

@@ -28,6 +28,7 @@ class WorkerStatus(Record):
     chunk_count: int
     staged_memory_bytes: int
     staged_disk_bytes: int
+    region: str | None = None
 
 
 class LostWorker(Record):
@@ -36,6 +37,14 @@ class LostWorker(Record):
     machine: str
     credential_id: str
     lost_at: float  # Unix time
+
+
+class RegionStatus(Record):
+    replica_names: tuple[str, ...]
+    worker_count: int  # that answer
+    accepted_update_count: int  # in the open round
+    is_lost: bool  # it has had workers, and none of its groups accepts uploads
+    has_replica_majority: bool  # so its loss would stop the federation
 
 
 class ClusterStatus(Record):
@@ -62,6 +71,7 @@ class ClusterStatus(Record):
     workers: tuple[WorkerStatus, ...]
     replicas: dict[str, ReplicaStatus | None]  # None: no answer
     lost_workers: dict[str, LostWorker] = {}  # by node name
+    regions: dict[str, RegionStatus] = {}
     mask_nodes: dict[str, str | None] = {}  # by name: an error code, or None if it is available
     weight_capacity: float | None = None  # with secure aggregation, from the first masked update
     alerts: tuple[str, ...]

@@ -56,6 +56,7 @@ class SiteResult(Record):
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
     stream_timeout_count: int = 0
+    resent_bytes: int = 0
     is_done: bool = False
 
     @property

@@ -58,6 +58,9 @@ class ProgressDisplay:
         for task in self._tasks:
             self._progress.reset(task)
 
+    def print_upload_peak(self, number: int) -> None:
+        self._console.print(f"Round {number} has uploaded half of its bytes", highlight=False)
+
     def end_round(self, report: RoundReport, error_count: int) -> None:
         figures = ", ".join(
             f"{_format_label(name)} {_format_figure(name, value)}"
@@ -94,6 +97,12 @@ def print_report(report: Report) -> None:
         if getattr(report, name) is not None:
             values = (getattr(figures, name) for figures in (*shown_rounds, report))
             table.add_row(_format_label(name), *(_format_figure(name, value) for value in values))
+    for name in shown_rounds[0].regions:
+        regions = (shown.regions.get(name) for shown in shown_rounds)
+        seconds = (region.turnaround_p99_seconds if region else None for region in regions)
+        table.add_row(
+            f"turnaround p99 in {name}", *(_format_figure("_seconds", s) for s in seconds)
+        )
     console = Console(highlight=False, markup=False)
     console.print(table)
     missed_count = len({name for shown in report.rounds for name in shown.missed_sites})

@@ -7,7 +7,8 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from blockfed.client.fetch import Profile
-from blockfed.concurrency import run_all
+from blockfed.concurrency import run_all, run_until_first
+from blockfed.model.ledger import Ledger
 from blockfed.protocol.operators import (
     CLOSE_ROUND,
     GET_RECORD,
@@ -22,13 +23,15 @@ from blockfed.simulation.control import RoundStart, SimulationError, SiteResult
 from blockfed.simulation.display import ProgressDisplay
 from blockfed.simulation.history import HistoryChecker
 from blockfed.simulation.monitor import ServerMonitor
-from blockfed.simulation.population import build_sites
+from blockfed.simulation.population import SitePlan, build_sites
 from blockfed.simulation.reference import Contribution, Reference, Samples
+from blockfed.simulation.regions import LOSS_ROUND_INDEX, LocalRegions
 from blockfed.simulation.report import (
     Report,
     RoundReport,
     compute_deadline_figures,
     compute_medians,
+    compute_region_figures,
     compute_timings,
 )
 from blockfed.simulation.versions import fetch_manifest, fetch_samples
@@ -37,11 +40,13 @@ from blockfed.transport.leader import LeaderClient
 
 START_DELAY_SECONDS = 0.5  # for the start time to reach every process
 OUTCOME_TIMEOUT_SECONDS = 30
+PEAK_POLL_SECONDS = 0.05
 
 
 class _Usage(NamedTuple):
     server_cpu_seconds: float
     site_cpu_seconds: float
+    cross_region_bytes: int
 
 
 @dataclass(frozen=True)
@@ -58,6 +63,7 @@ class Cluster:
     leader: LeaderClient
     profile: Profile
     monitor: ServerMonitor
+    regions: LocalRegions | None = None
 
 
 class Driver:
@@ -131,20 +137,44 @@ class Driver:
             start = RoundStart(number=number, start_at=start_at)
             self._display.start_round(number)
             self._collector.broadcast_start(start)
-            await self._wait_for_commit(number)
+            has_loss = number == first_number + LOSS_ROUND_INDEX
+            await run_until_first(self._wait_for_commit(number), self._watch_peak(number, has_loss))
             self._committed.put_nowait(_CommittedRound(start, deadline_at, time.monotonic()))
 
+    async def _watch_peak(self, number: int, has_loss: bool) -> None:
+        """With regions, report the middle of the upload and lose a region then. Never returns."""
+        if self._workload.regions:
+            round_bytes = sum(site.update_bytes * site.wire_fraction for site in self._sites)
+            peak_bytes = self._collector.uploaded_bytes + round_bytes / 2
+            while self._collector.uploaded_bytes < peak_bytes:
+                await asyncio.sleep(PEAK_POLL_SECONDS)
+            self._display.print_upload_peak(number)
+            if has_loss and self._cluster.regions and self._cluster.regions.lost_region:
+                await asyncio.to_thread(self._cluster.regions.lose_region)
+        await asyncio.Event().wait()
+
+    async def _wait_for_sites(self, number: int, ledger: Ledger) -> None:
+        """After a region's loss, a site may hold the version while its update awaits the next."""
+        collector, counted_names = self._collector, {update.site for update in ledger.updates}
+
+        def is_done(site: SitePlan) -> bool:
+            if collector.finished_rounds.get(site.index, 0) >= number:
+                return True
+            result = collector.results[number].get(site.index)
+            return bool(site.region and result and result.fetch) and site.name not in counted_names
+
+        await collector.wait_until(lambda: all(map(is_done, self._on_time_sites)))
+
     async def _evaluate_round(self, committed: _CommittedRound) -> RoundReport:
-        number, collector = committed.start.number, self._collector
-        await collector.wait_until(
-            lambda: all(
-                collector.finished_rounds.get(site.index, 0) >= number
-                for site in self._on_time_sites
-            )
-        )
+        number, collector, regions = committed.start.number, self._collector, self._cluster.regions
+        ledger = (await self._cluster.leader.call(GET_RECORD, VersionNumber(number=number))).ledger
+        await self._wait_for_sites(number, ledger)
+        if regions and not self._workload.has_deadline:
+            await regions.wait_until_idle()
         before, self._usage = self._usage, await self._measure_usage()
         after = self._usage
-        counted = await self._verify_version(number)
+        counted = await self._verify_version(number, ledger)
+        link_bytes = after.cross_region_bytes - before.cross_region_bytes
 
         results = list(collector.results[number].values())
         on_time_results = [r for r in results if self._sites[r.site_index].is_on_time]
@@ -160,6 +190,10 @@ class Driver:
             ),
             uploaded_bytes=sum(result.uploaded_bytes for result in on_time_results),
             downloaded_bytes=sum(result.downloaded_bytes for result in on_time_results),
+            cross_region_bytes=link_bytes if regions else None,
+            regions=compute_region_figures(self._sites, on_time_results, committed.start.start_at),
+            deferred_site_count=0,  # known after the next round
+            lost_regions=tuple(sorted(self._cluster.monitor.lost_regions)),
             deadline_to_commit_seconds=committed.deadline_at
             and committed.committed_at - committed.deadline_at,
             server_cpu_seconds=after.server_cpu_seconds - before.server_cpu_seconds,
@@ -170,9 +204,8 @@ class Driver:
             ),
         )
 
-    async def _verify_version(self, number: int) -> list[SiteResult]:
+    async def _verify_version(self, number: int, ledger: Ledger) -> list[SiteResult]:
         """Check version `number` against its parent, and return the updates that it counts."""
-        ledger = (await self._cluster.leader.call(GET_RECORD, VersionNumber(number=number))).ledger
         # A late site's outcome may still be on its way. The ledger only says how long to wait.
         await self._collector.wait_until(
             lambda: len(self._collector.find_counted_results(number)) >= len(ledger.updates),
@@ -191,7 +224,22 @@ class Driver:
         self._history.add_contributions(number, counted, advancing_blocks)
         return counted
 
+    def _separate_deferred_sites(self, report: RoundReport) -> RoundReport:
+        """A lost region's site may count one round late, and then sends no update for that one."""
+        number, find_results = report.version_number, self._collector.find_counted_results
+        late_names = {
+            self._sites[result.site_index].name
+            for counting_number in (number, number + 1)
+            for result in find_results(counting_number)
+            if result.round_number == counting_number - 1
+            and self._sites[result.site_index].region in report.lost_regions
+        }
+        missed_sites = tuple(name for name in report.missed_sites if name not in late_names)
+        deferred_count = len(report.missed_sites) - len(missed_sites)
+        return report.replace(missed_sites=missed_sites, deferred_site_count=deferred_count)
+
     async def _build_report(self, rounds: Sequence[RoundReport]) -> Report:
+        rounds = list(map(self._separate_deferred_sites, rounds))
         results = self._collector.list_results()  # before the read of the latest version
         status = await self._get_status()
         events = self._history.build_events(
@@ -234,4 +282,5 @@ class Driver:
 
     async def _measure_usage(self) -> _Usage:
         server_cpu_seconds = await self._cluster.monitor.measure_cpu_seconds()
-        return _Usage(server_cpu_seconds, self._collector.cpu_seconds)
+        link_bytes = await self._cluster.regions.count_bytes() if self._cluster.regions else 0
+        return _Usage(server_cpu_seconds, self._collector.cpu_seconds, link_bytes)

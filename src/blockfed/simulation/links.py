@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterable, AsyncIterator
+from collections.abc import AsyncIterable, AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
@@ -50,9 +50,18 @@ class Direction:
 
 
 class LinkNetwork:
-    """Wraps `network`. Without `link`, it only counts bytes."""
+    """Wraps `network`. Without `link`, it only counts bytes. `ports` replaces advertised ones."""
 
-    def __init__(self, network: Network, link: Link | None, frame_bytes: int) -> None:
+    def __init__(
+        self,
+        network: Network,
+        link: Link | None,
+        frame_bytes: int,
+        ports: Mapping[int, int] | None = None,
+    ) -> None:
+        self.resent_bytes = 0
+        self._sent_indexes: set[int] = set()
+        self._ports = ports or {}
         self.uplink = Direction(link)
         self.downlink = Direction(link)
         self.stream_timeout_count = 0
@@ -62,6 +71,10 @@ class LinkNetwork:
         stream_limit = link.bytes_per_second * MAX_FRAME_GAP_SECONDS / frame_bytes if link else 1e9
         self._streams = asyncio.Semaphore(max(1, int(stream_limit)))
 
+    def start_update(self) -> None:
+        self.stream_timeout_count = self.resent_bytes = 0
+        self._sent_indexes.clear()
+
     def clear_connections(self) -> None:
         self._idle_connections.clear()
 
@@ -70,7 +83,7 @@ class LinkNetwork:
     ) -> Reply:
         async with self._acquire_connection(address):
             await self._wait_round_trips(0.5)
-            reply = await self._network.call(address, endpoint, request, timeout)
+            reply = await self._network.call(self._map_address(address), endpoint, request, timeout)
             await self._wait_round_trips(0.5)
             return reply
 
@@ -85,13 +98,15 @@ class LinkNetwork:
         async def pace_frames() -> AsyncIterator[Frame]:
             async for frame in frames:
                 await self.uplink.transmit_bytes(frame.payload.nbytes)
+                self.resent_bytes += frame.payload.nbytes * (frame.index in self._sent_indexes)
+                self._sent_indexes.add(frame.index)
                 yield frame
 
         async with self._open_stream(address):
             await self._wait_round_trips(1.5)  # the transport waits for `100 Continue`
             async with self._streams:
                 reply = await self._network.upload(
-                    address, endpoint, request, pace_frames(), timeout
+                    self._map_address(address), endpoint, request, pace_frames(), timeout
                 )
             await self._wait_round_trips(0.5)
             return reply
@@ -104,7 +119,9 @@ class LinkNetwork:
             await self._wait_round_trips(1)
             async with (
                 self._streams,
-                self._network.download(address, endpoint, request, timeout) as reader,
+                self._network.download(
+                    self._map_address(address), endpoint, request, timeout
+                ) as reader,
             ):
                 yield _PacedReader(reader, self.downlink)
 
@@ -126,6 +143,10 @@ class LinkNetwork:
             await self._wait_round_trips(HANDSHAKE_ROUND_TRIPS)
         yield
         self._idle_connections[address] += 1
+
+    def _map_address(self, address: Address) -> Address:
+        port = self._ports.get(address.port)
+        return address.replace(port=port) if port else address
 
     async def _wait_round_trips(self, round_trips: float) -> None:
         if self._round_trip_seconds:

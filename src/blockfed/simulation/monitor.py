@@ -19,6 +19,7 @@ class ServerMonitor:
     """A process that has ended, or does not answer, counts up to its last measurement."""
 
     def __init__(self, leader: LeaderClient) -> None:
+        self.lost_regions: set[str] = set()  # at any measurement
         self._leader = leader
         self._usages: dict[tuple[Address, float], Usage] = {}  # by address and start time
 
@@ -29,8 +30,9 @@ class ServerMonitor:
 
     async def measure_cpu_seconds(self) -> float:
         """Return the total so far."""
-        workers = (await self._leader.call(GET_STATUS, Empty())).workers
-        addresses = [*self._leader.replicas, *(worker.address for worker in workers)]
+        status = await self._leader.call(GET_STATUS, Empty())
+        self.lost_regions.update(name for name, region in status.regions.items() if region.is_lost)
+        addresses = [*self._leader.replicas, *(worker.address for worker in status.workers)]
         await run_all(map(self._measure_process, addresses))
         return sum(usage.cpu_seconds for usage in self._usages.values())
 

@@ -2,7 +2,7 @@
 
 import heapq
 import random
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 
 from blockfed.errors import ConfigurationError
@@ -33,6 +33,7 @@ class SitePlan:
     wire_fraction: float = 1  # of both byte counts, that compression is expected to leave
     is_continuous: bool = False  # `arrival_seconds` is then 0, and the deadline starts the upload
     pause_seconds: float = 0  # of a continuous site, in each round
+    region: str | None = None
 
     @property
     def name(self) -> str:
@@ -72,7 +73,32 @@ def build_sites(workload: Workload) -> list[SitePlan]:
         for site in candidates[: fault.site_count]:
             healthy_sites.remove(site)
             sites[site.index] = _apply_fault(workload, site, fault, generator)
-    return [replace(site, is_on_time=_is_on_time(workload, site)) for site in sites]
+    shares = {name: region.site_share for name, region in workload.regions.items()}
+    regions = _interleave_names(shares, len(sites)) if shares else [None] * len(sites)
+    return [
+        replace(site, is_on_time=_is_on_time(workload, site), region=region)
+        for site, region in zip(sites, regions, strict=True)
+    ]
+
+
+def list_worker_groups(workload: Workload, worker_count: int) -> list[str]:
+    """Return each worker's group. Each group has at least two, even above `worker_count`."""
+    shares = {
+        f"{name}/{index}" if region.group_count > 1 else name: region.site_share
+        / region.group_count
+        for name, region in workload.regions.items()
+        for index in range(region.group_count)
+    }
+    return _interleave_names(shares, worker_count, min_count=2) if shares else []
+
+
+def _interleave_names(shares: Mapping[str, float], count: int, min_count: int = 0) -> list[str]:
+    """Return `count` names in proportion to `shares`, by the Sainte-Lague method."""
+    names, counts = list(shares) * min_count, dict.fromkeys(shares, min_count)
+    while len(names) < count:
+        names.append(max(shares, key=lambda name: shares[name] / (2 * counts[name] + 1)))
+        counts[names[-1]] += 1
+    return names
 
 
 def partition_sites(sites: Sequence[SitePlan], part_count: int) -> list[list[SitePlan]]:

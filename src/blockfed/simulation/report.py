@@ -15,6 +15,7 @@ class RoundFigures(Record):
 
     uploaded_bytes: int
     downloaded_bytes: int
+    cross_region_bytes: int | None = None
     turnaround_p99_seconds: float | None = None
     turnaround_max_seconds: float | None = None
     upload_seconds: float | None = None
@@ -33,6 +34,14 @@ class RoundFigures(Record):
     site_cpu_seconds: float | None = None
 
 
+class RegionFigures(Record):
+    """Of the on-time sites in one region, wherever they upload."""
+
+    site_count: int
+    turnaround_p99_seconds: float
+    resent_bytes: int
+
+
 class RoundReport(RoundFigures):
     version_number: int
     counted_site_count: int
@@ -40,6 +49,9 @@ class RoundReport(RoundFigures):
     refused_site_count: int
     stream_timeout_count: int = 0  # of uploads and downloads, which the sites then repeat
     missed_sites: tuple[str, ...]  # on time, but not counted
+    regions: dict[str, RegionFigures] = {}
+    lost_regions: tuple[str, ...] = ()  # in this round or an earlier one
+    deferred_site_count: int = 0  # of those regions, counted one round late
 
 
 class Report(RoundFigures):
@@ -74,13 +86,11 @@ def compute_timings(
     if not (accepted and fetched):
         return {}
     plans = [sites[result.site_index] for result in results]
-    trained_at = start_at + max(plan.arrival_seconds for plan in plans)
-    if any(plan.is_continuous for plan in plans):
-        trained_at = max(result.submitted_at for result in results)
+    trained_at = _compute_training_end(sites, results, start_at)
     committed_at = min([committed_at, *learned])
     accepted_at = min(max(accepted), committed_at)
     timings = {
-        "turnaround_p99_seconds": fetched[math.ceil(0.99 * len(fetched)) - 1] - trained_at,
+        "turnaround_p99_seconds": _compute_p99(fetched) - trained_at,
         "turnaround_max_seconds": fetched[-1] - trained_at,
         "upload_seconds": accepted_at - trained_at,
         "commit_seconds": committed_at - accepted_at,
@@ -99,6 +109,35 @@ def compute_timings(
             if result.fetch
         )
     return timings
+
+
+def compute_region_figures(
+    sites: Sequence[SitePlan], results: Sequence[SiteResult], start_at: float
+) -> dict[str, RegionFigures]:
+    figures = {}
+    for region in dict.fromkeys(site.region for site in sites if site.region):
+        own_results = [result for result in results if sites[result.site_index].region == region]
+        if fetched := [result.fetch.finished_at for result in own_results if result.fetch]:
+            trained_at = _compute_training_end(sites, results, start_at)
+            figures[region] = RegionFigures(
+                site_count=len(own_results),
+                turnaround_p99_seconds=_compute_p99(fetched) - trained_at,
+                resent_bytes=sum(result.resent_bytes for result in own_results),
+            )
+    return figures
+
+
+def _compute_p99(values: Sequence[float]) -> float:
+    return sorted(values)[math.ceil(0.99 * len(values)) - 1]
+
+
+def _compute_training_end(
+    sites: Sequence[SitePlan], results: Sequence[SiteResult], start_at: float
+) -> float:
+    plans = [sites[result.site_index] for result in results]
+    if any(plan.is_continuous for plan in plans):
+        return max(result.submitted_at for result in results)
+    return start_at + max(plan.arrival_seconds for plan in plans)
 
 
 def compute_deadline_figures(

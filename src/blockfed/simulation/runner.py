@@ -25,6 +25,7 @@ from blockfed.simulation.federation import build_config, build_layout
 from blockfed.simulation.launcher import Shard, start_site_processes
 from blockfed.simulation.monitor import ServerMonitor
 from blockfed.simulation.population import SitePlan
+from blockfed.simulation.regions import LocalRegions
 from blockfed.simulation.remote import accept_site_processes
 from blockfed.simulation.report import Report
 from blockfed.simulation.workload import Workload
@@ -65,13 +66,14 @@ async def run_driver(
     federation_directory: Path,
     round_count: int,
     listen_address: tuple[str, int] | None = None,
+    regions: LocalRegions | None = None,
 ) -> Report:
     """With `listen_address`, the other shards' sites take part too."""
     workload, collector = shard.workload, Collector(shard.workload)
     async with contextlib.AsyncExitStack() as stack:
         network, connection = open_network(federation_directory)
         leader = LeaderClient(await stack.enter_async_context(network), connection.replicas)
-        cluster = Cluster(leader, await fetch_profile(leader), ServerMonitor(leader))
+        cluster = Cluster(leader, await fetch_profile(leader), ServerMonitor(leader), regions)
         for process in await stack.enter_async_context(start_site_processes(shard)):
             collector.add_channel(process.channel)
         if listen_address:

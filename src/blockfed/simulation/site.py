@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -33,10 +33,18 @@ from blockfed.transport.leader import LeaderClient
 class SiteConnection:
     """A site's own certificate, connections and link."""
 
-    def __init__(self, plan: SitePlan, directory: Path, chunk_bytes: int) -> None:
+    def __init__(
+        self,
+        plan: SitePlan,
+        directory: Path,
+        chunk_bytes: int,
+        ports: Mapping[int, int] | None = None,
+    ) -> None:
         self.directory = directory
         self._http, connection = open_network(directory)
-        self.network = LinkNetwork(self._http, plan.link, min(chunk_bytes, plan.update_bytes))
+        self.network = LinkNetwork(
+            self._http, plan.link, min(chunk_bytes, plan.update_bytes), ports
+        )
         self.leader = LeaderClient(self.network, connection.replicas)
         self.direct_leader = LeaderClient(self._http, connection.replicas)  # for the set-up
 
@@ -143,8 +151,8 @@ class SimulatedSite:
 
     async def _run_round(self, start: RoundStart) -> None:
         number, network = start.number, self._connection.network
-        uploaded_bytes, downloaded_bytes = network.uplink.byte_count, network.downlink.byte_count
-        network.stream_timeout_count = 0
+        self._initial_bytes = network.uplink.byte_count, network.downlink.byte_count
+        network.start_update()
         self._result = SiteResult(
             site_index=self._plan.index,
             round_number=number,
@@ -165,12 +173,7 @@ class SimulatedSite:
             if self._plan.is_continuous:
                 self._scheduler.record_upload(accepted_at - self._result.submitted_at)
             await run_all([self._follow_update(sender), self._fetch_version(number)])
-        self._update_result(
-            uploaded_bytes=network.uplink.byte_count - uploaded_bytes,
-            downloaded_bytes=network.downlink.byte_count - downloaded_bytes,
-            stream_timeout_count=network.stream_timeout_count,
-            is_done=True,
-        )
+        self._update_result(is_done=True)
         self._report_result(self._result)
 
     async def _build_update(self) -> GeneratedUpdate:
@@ -236,6 +239,15 @@ class SimulatedSite:
         )
         self._update_result(fetch=fetch)
         self._training_started_at = fetch.finished_at
+        if self._plan.region and not self._result.outcome:  # it may count only in the next round
+            self._report_result(self._result)
 
     def _update_result(self, **changes: Any) -> None:
-        self._result = self._result.replace(**changes)
+        network = self._connection.network
+        self._result = self._result.replace(
+            uploaded_bytes=network.uplink.byte_count - self._initial_bytes[0],
+            downloaded_bytes=network.downlink.byte_count - self._initial_bytes[1],
+            stream_timeout_count=network.stream_timeout_count,
+            resent_bytes=network.resent_bytes,
+            **changes,
+        )

@@ -46,7 +46,12 @@ class SiteGroup:
         self._plans = [plans[index] for index in assignment.site_directories]
         chunk_bytes = self._workload.cluster.chunk_bytes
         self._connections = [
-            SiteConnection(plan, assignment.site_directories[plan.index], chunk_bytes)
+            SiteConnection(
+                plan,
+                assignment.site_directories[plan.index],
+                chunk_bytes,
+                assignment.region_ports.get(plan.region or ""),
+            )
             for plan in self._plans
         ]
         self._results: list[SiteResult] = []

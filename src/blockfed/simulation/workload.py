@@ -1,5 +1,6 @@
 """The workload file: a model's blocks, the sites that train them, and how those sites behave."""
 
+import itertools
 import tomllib
 from enum import StrEnum
 from pathlib import Path
@@ -19,6 +20,7 @@ from blockfed.model.record import (
     describe_validation_error,
 )
 from blockfed.protocol.mask_administration import ReleaseRules
+from blockfed.testing.relay import RegionLink
 
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
 MAX_SITE_COUNT = 100_000
@@ -75,6 +77,11 @@ class LinkSpec(Record):
         )
 
 
+class RegionSpec(Record):
+    site_share: PositiveNumber  # relative to the other regions'; also of a local cluster's workers
+    group_count: PositiveCount = 1  # into which a local cluster divides the region's workers
+
+
 class _Fault(Record):
     site_count: PositiveCount
     modality: Name | None = None  # choose only among the sites that have it
@@ -111,6 +118,8 @@ class Workload(Record):
     rounds: RoundSpec = RoundSpec()
     links: LinkSpec | None = None
     faults: tuple[Fault, ...] = ()
+    regions: dict[Name, RegionSpec] = Field(default_factory=dict)
+    region_links: tuple[RegionLink, ...] = ()
     example_count_sigma: Annotated[float, Field(ge=0, le=3)] = 1
     encodings: EncodingConfig = EncodingConfig()
     is_compressed: bool = True  # False: float32 travels as from a site without the C extension
@@ -160,6 +169,9 @@ class Workload(Record):
             raise ValueError(
                 f"is_masked = true excludes encodings.upload = {self.encodings.upload}"
             )
+        pairs = sorted(itertools.combinations(sorted(self.regions), 2))
+        if sorted(tuple(sorted(link.regions)) for link in self.region_links) != pairs:
+            raise ValueError(f"region_links must have one entry for each pair of regions: {pairs}")
         return self
 
 

@@ -26,7 +26,7 @@ from blockfed.storage.model_inputs import read_config
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.masks import LocalOperator
 from blockfed.testing.ports import HOST, PortReservations
-from blockfed.testing.relay import Relay
+from blockfed.testing.relay import RegionLink, Relay
 from blockfed.testing.relay_process import SITES
 
 START_TIMEOUT_SECONDS = 180
@@ -46,13 +46,17 @@ class LocalNode(NodeProcess):
         directory: Path,
         cores: Sequence[int] | None,
         relay: Relay | None,
+        region: str | None = None,
     ) -> None:
         super().__init__([*command.split(), str(directory)], directory / "log.txt", cores)
         self.name = address.node
         self.address = address
         self.directory = directory
         self.data_directory = directory / nodes.DATA_DIRECTORY_NAME
+        self.region = region
         self._relay = relay
+        if relay and region:
+            relay.set_region(self.name, region)
 
     def __repr__(self) -> str:
         return f"LocalNode({self.name!r}, pid={self.pid})"
@@ -70,6 +74,9 @@ class LocalCluster:
     """Starts a new federation in `directory`. Each `workers_per_machine` workers share a machine.
 
     Every connection passes through a relay process, unless `partitionable` is false.
+
+    Worker machines take the entries of `regions` in turn, each "REGION" or "REGION/SUBGROUP".
+    Replicas and mask nodes take the distinct regions in turn. The relay emulates `region_links`.
     """
 
     def __init__(
@@ -86,6 +93,8 @@ class LocalCluster:
         partitionable: bool = True,
         planned_site_count: int = DEFAULT_PLANNED_SITE_COUNT,
         workers_per_machine: int = 1,
+        regions: Sequence[str] = (),
+        region_links: Sequence[RegionLink] = (),
     ) -> None:
         self.directory = Path(directory).absolute()
         self.federation_directory = self.directory / "federation"
@@ -99,10 +108,15 @@ class LocalCluster:
         self._server_cores = server_cores
         self._planned_site_count = planned_site_count
         self._workers_per_machine = workers_per_machine
+        self.region_names = list(dict.fromkeys(name.partition("/")[0] for name in regions))
+        self._group_names = regions or [""]
+        self._region_links = region_links
+        self._site_regions: dict[str, str] = {}  # by the relay's name for some sites
         self._is_partitionable = partitionable
         self._relay: Relay | None = None
         self._blocked_links: set[tuple[str, str]] = set()
         self._ports = PortReservations()
+        self._listen_ports: dict[int, int] = {}  # by advertised port
         self._resources = ExitStack()
 
     def __enter__(self) -> Self:
@@ -111,6 +125,8 @@ class LocalCluster:
             if self._is_partitionable:
                 self._relay = Relay()
                 resources.callback(self._relay.close)
+            for link in self._region_links:
+                self._get_relay().add_link(link)
             resources.callback(self._kill_nodes)
             self._start_nodes()
             self.operator = resources.enter_context(LocalOperator(self.federation_directory))
@@ -171,7 +187,43 @@ class LocalCluster:
 
     def partition_from_sites(self, nodes: Collection[LocalNode]) -> None:
         """Make `nodes` unreachable for sites and operators, but not for the other servers."""
-        self._block_links({node.name for node in nodes}, {SITES}, one_way=False)
+        self._block_links(
+            {node.name for node in nodes}, {SITES, *self._site_regions}, one_way=False
+        )
+
+    def partition_region(
+        self, region: str, *, one_way: bool = False, others: Collection[str] | None = None
+    ) -> None:
+        """Cut the servers and sites of `region` off from those of `others`, by default of all."""
+        regions = {node.name: node.region for node in self.nodes} | self._site_regions
+        other_regions = set(others or self.region_names) - {region}
+        self._block_links(
+            [name for name in regions if regions[name] == region],
+            [name for name in regions if regions[name] in other_regions],
+            one_way,
+        )
+
+    def set_site_region(self, site: str, pid: int, region: str) -> None:
+        """Put the process group of leader `pid`, which runs `site`, in `region`."""
+        self._get_relay().set_pid(self._add_sites(site, region), pid)
+
+    def add_site_routes(self, region: str) -> dict[int, int]:
+        """Return, by advertised port, the port that a site in `region` calls, from any process.
+
+        Its connections to the servers of `region` bypass the relay, which would limit their rate.
+        """
+        source, ports = self._add_sites(f"*{region}", region), {}
+        for node in (*self.replicas, *self.workers):
+            port = listen_port = self._listen_ports[node.address.port]
+            if node.region != region:
+                port = self._ports.reserve_port()
+                self._get_relay().add_route(node.name, port, listen_port, source)
+            ports[node.address.port] = port
+        return ports
+
+    def count_cross_region_bytes(self) -> int:
+        """Return the bytes that `region_links` have delivered, with TLS but without TCP headers."""
+        return self._get_relay().count_link_bytes()
 
     def heal(self) -> None:
         """End every partition."""
@@ -186,7 +238,11 @@ class LocalCluster:
             self.federation_directory, self._federation, replicas, address
         )
         first_index = len(self.workers) - len(self.workers) % self._workers_per_machine
+        group_index = first_index // self._workers_per_machine % len(self._group_names)
+        region, _, subgroup = self._group_names[group_index].partition("/")
         config = read_record(directory / nodes.WORKER_FILE_NAME, nodes.WorkerConfig).replace(
+            region=region or None,
+            subgroup=subgroup or None,
             machine=f"worker-{first_index}",
             listen_port=self._add_route(address.node, address.port),
             staging_memory_bytes=self._staging_budgets[0],
@@ -199,7 +255,9 @@ class LocalCluster:
             process_count=1, staging_memory_bytes=memory_bytes, staging_disk_bytes=disk_bytes
         )
         write_record(directory / nodes.WORKER_FILE_NAME, config)
-        node = LocalNode("worker", address, directory, self._server_cores, self._relay)
+        node = LocalNode(
+            "worker", address, directory, self._server_cores, self._relay, config.region
+        )
         self.workers.append(node)
         node.start()
         return node
@@ -270,10 +328,18 @@ class LocalCluster:
             config = read_record(directory / nodes.REPLICA_FILE_NAME, nodes.ReplicaConfig).replace(
                 listen_port=self._add_route(member.address.node, member.address.port),
                 etcd_peer_listen_port=self._add_route(member.address.node, member.etcd_peer_port),
+                region=self._select_region(len(self.replicas)),
             )
             write_record(directory / nodes.REPLICA_FILE_NAME, config)
             self.replicas.append(
-                LocalNode("replica", member.address, directory, self._server_cores, self._relay)
+                LocalNode(
+                    "replica",
+                    member.address,
+                    directory,
+                    self._server_cores,
+                    self._relay,
+                    config.region,
+                )
             )
             self.replicas[-1].start()
         for _ in range(worker_count):
@@ -289,7 +355,8 @@ class LocalCluster:
             etcd_peer_listen_port=self._add_route(address.node, member.etcd_peer_port),
         )
         write_record(directory / nodes.MASK_NODE_FILE_NAME, config)
-        node = LocalNode("masks node", address, directory, self._server_cores, self._relay)
+        region = self._select_region(len(self.mask_nodes))
+        node = LocalNode("masks node", address, directory, self._server_cores, self._relay, region)
         self.mask_nodes.append(node)
         node.start()
 
@@ -308,17 +375,30 @@ class LocalCluster:
         if self._relay is None:
             return None
         self._relay.add_route(name, advertised_port, listen_port := self._ports.reserve_port())
+        self._listen_ports[advertised_port] = listen_port
         return listen_port
+
+    def _select_region(self, index: int) -> str | None:
+        return self.region_names[index % len(self.region_names)] if self.region_names else None
+
+    def _add_sites(self, name: str, region: str) -> str:
+        """Return the relay's name for sites in `region`."""
+        self._site_regions[name := f"{SITES}/{name}"] = region
+        self._get_relay().set_region(name, region)
+        return name
+
+    def _get_relay(self) -> Relay:
+        if self._relay is None:
+            raise BlockfedError("partitions need a running LocalCluster with partitionable=True")
+        return self._relay
 
     def _block_links(
         self, senders: Collection[str], receivers: Collection[str], one_way: bool
     ) -> None:
-        if self._relay is None:
-            raise BlockfedError("partitions need a running LocalCluster with partitionable=True")
         self._blocked_links.update(itertools.product(senders, receivers))
         if not one_way:
             self._blocked_links.update(itertools.product(receivers, senders))
-        self._relay.set_blocked_links(self._blocked_links)
+        self._get_relay().set_blocked_links(self._blocked_links)
 
     def _kill_nodes(self) -> None:
         for node in (*self.workers, *self.replicas, *self.mask_nodes):

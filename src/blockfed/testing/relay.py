@@ -7,7 +7,14 @@ import threading
 from collections.abc import Iterable
 
 from blockfed.errors import BlockfedError
+from blockfed.model.record import Name, PositiveNumber, Record
 from blockfed.testing import relay_process
+
+
+class RegionLink(Record):
+    regions: tuple[Name, Name]
+    round_trip_ms: PositiveNumber
+    mbit_per_second: PositiveNumber = 10_000  # in each direction
 
 
 class Relay:
@@ -22,8 +29,23 @@ class Relay:
             text=True,
         )
 
-    def add_route(self, node: str, advertised_port: int, listen_port: int) -> None:
-        self._send_command("add_route", node, advertised_port, listen_port)
+    def add_route(
+        self, node: str, advertised_port: int, listen_port: int, source: str | None = None
+    ) -> None:
+        """With `source`, every caller of `advertised_port` counts as that node."""
+        self._send_command("add_route", node, advertised_port, listen_port, source)
+
+    def add_link(self, link: RegionLink) -> None:
+        """Emulate `link` for the connections that are opened from now on."""
+        delay_seconds, bytes_per_second = link.round_trip_ms / 2000, link.mbit_per_second * 1e6 / 8
+        for regions in (link.regions, link.regions[::-1]):
+            self._send_command("add_link", *regions, delay_seconds, bytes_per_second)
+
+    def set_region(self, node: str, region: str) -> None:
+        self._send_command("set_region", node, region)
+
+    def count_link_bytes(self) -> int:
+        return self._send_command("count_link_bytes")
 
     def set_pid(self, node: str, pid: int) -> None:
         """Attribute the connections of the process group of leader `pid` to `node`."""
@@ -37,9 +59,11 @@ class Relay:
         with self._process:
             self._process.kill()
 
-    def _send_command(self, *command: object) -> None:
+    def _send_command(self, *command: object) -> int:
+        """Return the reply to every command: the bytes that all links have delivered."""
         assert self._process.stdout is not None
         with self._lock:
             print(json.dumps(command), file=self._process.stdin, flush=True)
-            if not self._process.stdout.readline():
+            if not (reply := self._process.stdout.readline()):
                 raise BlockfedError(f"the relay process exited during the command {command}")
+        return int(reply)

@@ -1,21 +1,25 @@
 """The process that forwards every connection to a local cluster's nodes, or withholds its bytes.
 
 It runs as a script, and reads one JSON command per line until standard input closes. Withheld
-bytes, closes included, arrive after the partition ends, as TCP's retransmissions would.
+bytes, closes included, arrive after the partition ends, as TCP's retransmissions would. Bytes
+between regions are counted, delayed and limited in rate.
 """
 
 import contextlib
 import json
+import math
 import os
 import re
 import resource
+import select
 import signal
 import socket
 import struct
 import sys
 import threading
 import time
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -24,6 +28,8 @@ import psutil
 HOST = "127.0.0.1"
 SITES = "*sites"  # every process that belongs to no node
 READ_BYTES = 1 << 20
+LINK_READ_BYTES = 1 << 18  # 2 ms at 1 Gbit/s, for which a message may wait behind each transfer
+LINK_QUEUE_SECONDS = 0.005  # keeps a link busy while a sender's thread waits for a core
 POLL_INTERVAL_SECONDS = 0.02
 # From linux/netlink.h, linux/sock_diag.h and linux/inet_diag.h.
 NETLINK_SOCK_DIAG = 4
@@ -37,7 +43,50 @@ class Connection:
     ports: tuple[int, int]  # the caller's own port, and the one that it called
     destination: str
     accepted_at: float = field(default_factory=time.monotonic)
-    source: str | None = None  # looked up only during a partition
+    source: str | None = None  # looked up only during a partition, or with links between regions
+
+
+class Link:
+    """One direction between two regions. All of its connections share the rate."""
+
+    def __init__(self, delay_seconds: float, bytes_per_second: float) -> None:
+        self.byte_count = 0
+        self._delay_seconds = delay_seconds
+        self._bytes_per_second = bytes_per_second
+        self._idle_at = 0.0
+        self._lock = threading.Lock()
+
+    def receive_bytes(self, source: socket.socket) -> Iterator[bytes]:
+        """Yield what `source` sends, at the time at which it leaves the link."""
+        in_flight: deque[tuple[float, bytes]] = deque()  # with the time of arrival
+        poller, readable_at = select.poll(), 0.0
+        poller.register(source, select.POLLIN)
+        while True:
+            now = time.monotonic()
+            if in_flight and in_flight[0][0] <= now:
+                if not (content := in_flight.popleft()[1]):
+                    return
+                yield content
+                with self._lock:
+                    self.byte_count += len(content)
+            elif in_flight and readable_at > now:
+                time.sleep(min(readable_at, in_flight[0][0]) - now)
+            elif poller.poll(1000 * (in_flight[0][0] - now) if in_flight else None):
+                content = next(receive_bytes(source, LINK_READ_BYTES), b"")
+                sent_at = self._reserve_time(len(content))
+                in_flight.append((sent_at + self._delay_seconds, content))
+                readable_at = sent_at - LINK_QUEUE_SECONDS if content else math.inf
+
+    def _reserve_time(self, size: int) -> float:
+        with self._lock:
+            self._idle_at = max(self._idle_at, time.monotonic()) + size / self._bytes_per_second
+            return self._idle_at
+
+
+def receive_bytes(source: socket.socket, max_size: int = READ_BYTES) -> Iterator[bytes]:
+    with contextlib.suppress(OSError):
+        while content := source.recv(max_size):
+            yield content
 
 
 class Firewall:
@@ -45,6 +94,8 @@ class Firewall:
 
     def __init__(self) -> None:
         self.pids: dict[str, int] = {}
+        self.regions: dict[str, str] = {}  # by node
+        self.links: dict[tuple[str | None, ...], Link] = {}  # by sending and receiving region
         self._blocked_links: set[tuple[str, ...]] = set()
         self._changed = threading.Condition()
         self._owners: dict[str, str] = {}
@@ -75,6 +126,13 @@ class Firewall:
         link = (connection.source, connection.destination)[:: -1 if is_reply else 1]
         with self._changed:
             self._changed.wait_for(lambda: link not in self._blocked_links)
+
+    def find_link(self, connection: Connection, is_reply: bool) -> Link | None:
+        if not self.links:
+            return None
+        connection.source = connection.source or self._find_source(connection)
+        ends = (connection.source, connection.destination)[:: -1 if is_reply else 1]
+        return self.links.get(tuple(map(self.regions.get, ends)))
 
     def _find_source(self, connection: Connection) -> str:
         inode = self._query_inode(*connection.ports)
@@ -131,7 +189,15 @@ def start_thread(function: Callable[..., object], *arguments: object) -> threadi
 class Route:
     """Forwards one advertised port of `node` to the port on which the node listens."""
 
-    def __init__(self, firewall: Firewall, node: str, advertised_port: int, listen_port: int):
+    def __init__(
+        self,
+        firewall: Firewall,
+        node: str,
+        advertised_port: int,
+        listen_port: int,
+        source: str | None,
+    ) -> None:
+        self._source = source
         self._firewall = firewall
         self._node = node
         self._advertised_port = advertised_port
@@ -142,7 +208,7 @@ class Route:
     def _accept_connections(self) -> None:
         while True:
             caller, (_, port) = self._listener.accept()
-            connection = Connection((port, self._advertised_port), self._node)
+            connection = Connection((port, self._advertised_port), self._node, source=self._source)
             start_thread(self._serve_connection, caller, connection)
             if self._firewall.is_refusing(self._node):
                 self._listener.shutdown(socket.SHUT_RDWR)  # refuses callers, but stays bound
@@ -166,8 +232,9 @@ class Route:
     def _forward_bytes(
         self, source: socket.socket, sink: socket.socket, connection: Connection, is_reply: bool
     ) -> None:
+        link = self._firewall.find_link(connection, is_reply)
         with contextlib.suppress(OSError):
-            while content := source.recv(READ_BYTES):
+            for content in link.receive_bytes(source) if link else receive_bytes(source):
                 self._firewall.wait_until_open(connection, is_reply)
                 sink.sendall(content)
         self._firewall.wait_until_open(connection, is_reply)
@@ -182,13 +249,17 @@ def main() -> None:
     firewall = Firewall()
     for line in sys.stdin:
         match json.loads(line):
-            case ["add_route", node, advertised_port, listen_port]:
-                Route(firewall, node, advertised_port, listen_port)
+            case ["add_route", node, advertised_port, listen_port, source]:
+                Route(firewall, node, advertised_port, listen_port, source)
+            case ["add_link", sender, receiver, delay_seconds, bytes_per_second]:
+                firewall.links[sender, receiver] = Link(delay_seconds, bytes_per_second)
+            case ["set_region", node, region]:
+                firewall.regions[node] = region
             case ["set_pid", node, pid]:
                 firewall.pids[node] = pid
             case ["set_blocked_links", links]:
                 firewall.set_blocked_links(links)
-        print(flush=True)
+        print(sum(link.byte_count for link in firewall.links.values()), flush=True)
 
 
 if __name__ == "__main__":

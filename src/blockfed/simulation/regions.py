@@ -1,0 +1,45 @@
+"""The emulated regions of a local cluster: their links' bytes, and the loss of one."""
+
+import asyncio
+import time
+from dataclasses import dataclass
+
+from blockfed.testing import LocalCluster
+
+LEADER_REGION = "leader"
+LOSS_ROUND_INDEX = 1  # the round before it opens the connections, and late sites count in the next
+# A replica outside the majority may still be copying a version that every site holds.
+IDLE_INTERVAL_SECONDS = 1
+MAX_IDLE_BYTES = 256 << 10  # in that interval
+IDLE_TIMEOUT_SECONDS = 10
+
+
+@dataclass(frozen=True)
+class LocalRegions:
+    cluster: LocalCluster
+    lost_region: str | None = None  # a name, or `LEADER_REGION`
+
+    def add_site_routes(self) -> dict[str, dict[int, int]]:
+        return {name: self.cluster.add_site_routes(name) for name in self.cluster.region_names}
+
+    async def count_bytes(self) -> int:
+        return await asyncio.to_thread(self.cluster.count_cross_region_bytes)
+
+    async def wait_until_idle(self) -> None:
+        deadline = time.monotonic() + IDLE_TIMEOUT_SECONDS
+        while time.monotonic() < deadline:
+            byte_count = await self.count_bytes()
+            await asyncio.sleep(IDLE_INTERVAL_SECONDS)
+            if await self.count_bytes() - byte_count <= MAX_IDLE_BYTES:
+                return
+
+    def lose_region(self) -> None:
+        """Stop the servers of `lost_region` without closing a connection, as a power loss does."""
+        region = self.lost_region
+        if region == LEADER_REGION:
+            region = self.cluster.get_leader().region
+        nodes = [node for node in self.cluster.nodes if node.region == region]
+        for node in nodes:
+            node.pause()
+        self.cluster.partition(nodes)
+        self.cluster.partition_from_sites(nodes)
