@@ -16,6 +16,7 @@ from blockfed.testing.faults.catalog import (
     EXTENDED_FAULT_TYPES,
     FAULT_TYPES,
     MASKED_FAULT_TYPES,
+    REGION_FAULT_TYPES,
 )
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
@@ -24,7 +25,13 @@ from blockfed.testing.history import Probe
 from blockfed.testing.history.events import Fault, LatestRead
 from blockfed.testing.record import read_events
 
-FAULT_NAMES = [*FAULT_TYPES, *EXTENDED_FAULT_TYPES, *COMBINED_FAULT_TYPES, *MASKED_FAULT_TYPES]
+FAULT_NAMES = [
+    *FAULT_TYPES,
+    *EXTENDED_FAULT_TYPES,
+    *COMBINED_FAULT_TYPES,
+    *MASKED_FAULT_TYPES,
+    *REGION_FAULT_TYPES,
+]
 Mixed = Annotated[
     bool, typer.Option(help="Add continuous sites, connection limits and a reader by number.")
 ]
@@ -59,11 +66,15 @@ def run_locally(
     secure_aggregation: Annotated[
         bool, typer.Option(help="Mask the updates of 14 rare sites, and add faults of mask nodes.")
     ] = False,
+    regions: Annotated[
+        bool, typer.Option(help="Use three distant regions, and add their losses and cut links.")
+    ] = False,
     only: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_NAMES))] = None,
 ) -> None:
     """Start a local cluster in a new DIRECTORY, inject faults under load, and check the record."""
     further_names = list(MASKED_FAULT_TYPES) if secure_aggregation else []
     further_names += COMBINED_FAULT_TYPES if combined else ()
+    further_names += REGION_FAULT_TYPES if regions else ()
     if secure_aggregation and (int8 or mixed):
         raise typer.BadParameter("--secure-aggregation excludes --int8 and --mixed")
     if unknown_names := set(only or ()).difference(
@@ -80,6 +91,7 @@ def run_locally(
     plan = plan.add_mixed_sites() if mixed else plan
     plan = plan.combine_features() if combined else plan
     plan = plan.enable_masking() if secure_aggregation else plan
+    plan = plan.add_regions() if regions else plan
     names = only or [*FAULT_TYPES, *(EXTENDED_FAULT_TYPES if extended else ()), *further_names]
     run_faults(directory, plan, draw_schedule(seed, faults, names))
     check_record(directory)

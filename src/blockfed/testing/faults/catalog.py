@@ -115,6 +115,24 @@ MASKED_FAULT_TYPES = {
         injectors.kill_nodes, targets.select_mask_nodes, is_tolerated=False
     )
 }
+# The further faults of a run with regions.
+REGION_FAULT_TYPES = {
+    f"{verb}_{role}_region": FaultType(inject, select)
+    for verb, inject in {
+        "kill": partial(injectors.isolate_region_servers, has_power_loss=True),
+        "isolate_servers_of": partial(injectors.isolate_region_servers),
+        "isolate": partial(injectors.isolate_region),
+    }.items()
+    for role, select in [
+        ("leader", targets.select_leader_region),
+        ("follower", targets.select_follower_region),
+    ]
+} | {
+    "cut_region_link": FaultType(injectors.cut_region_link, targets.select_two_regions),
+    "cut_region_link_one_way": FaultType(
+        partial(injectors.cut_region_link, one_way=True), targets.select_two_regions
+    ),
+}
 # One of these may be applied to any running node while another fault lasts.
 NESTED_FAULT_TYPES = {
     "nested_kill": FaultType(injectors.kill_nodes, targets.select_any, is_tolerated=False),

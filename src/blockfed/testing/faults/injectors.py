@@ -84,13 +84,17 @@ def kill_and_audit(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
 
 
 @contextmanager
-def partition_nodes(experiment: Experiment, nodes: Nodes, one_way: bool = False) -> Iterator[None]:
+def partition_nodes(
+    experiment: Experiment, nodes: Nodes, one_way: bool = False, from_sites: bool = False
+) -> Iterator[None]:
     """Cut `nodes` off. One way, either what they send or what they receive is lost."""
     cluster = experiment.cluster
     others = [node for node in cluster.nodes if node not in nodes]
     senders = others if one_way and experiment.random.random() < 0.5 else nodes
     experiment.wait_for_step()
     cluster.partition(senders, one_way=one_way)
+    if from_sites:
+        cluster.partition_from_sites(nodes)
     with _record_isolation(experiment, [node for node in nodes if node in cluster.replicas]):
         yield
     cluster.heal()
@@ -126,6 +130,41 @@ def cut_machine_link(
 def partition_from_sites(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     experiment.wait_for_step()
     experiment.cluster.partition_from_sites(nodes)
+    yield
+    experiment.cluster.heal()
+
+
+@contextmanager
+def isolate_region_servers(
+    experiment: Experiment, nodes: Nodes, has_power_loss: bool = False
+) -> Iterator[None]:
+    """Cut `nodes` off from all other servers and from every site. No connection is closed."""
+    killed_nodes = nodes if has_power_loss else []
+    with partition_nodes(experiment, nodes, from_sites=True):
+        for node in killed_nodes:
+            node.kill()
+        yield
+    for node in killed_nodes:
+        node.start()
+
+
+@contextmanager
+def isolate_region(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
+    """Cut the region of `nodes` off, together with its sites."""
+    cluster = experiment.cluster
+    experiment.wait_for_step()
+    cluster.partition_region(str(nodes[0].region))
+    with _record_isolation(experiment, [node for node in nodes if node in cluster.replicas]):
+        yield
+    cluster.heal()
+
+
+@contextmanager
+def cut_region_link(experiment: Experiment, nodes: Nodes, one_way: bool = False) -> Iterator[None]:
+    """Separate the regions of the first and the last of `nodes`. The third reaches both."""
+    sender, receiver = str(nodes[0].region), str(nodes[-1].region)
+    experiment.wait_for_step()
+    experiment.cluster.partition_region(sender, one_way=one_way, others=[receiver])
     yield
     experiment.cluster.heal()
 

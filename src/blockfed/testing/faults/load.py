@@ -6,7 +6,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Self
 
@@ -16,7 +16,14 @@ from blockfed.testing.history.events import OBSERVER
 
 
 class Load:
-    def __init__(self, run_directory: RunDirectory, sites: Sequence[str]) -> None:
+    def __init__(
+        self,
+        run_directory: RunDirectory,
+        sites: Sequence[str],
+        on_start: Callable[[str, int], None] | None = None,
+    ) -> None:
+        """`on_start` receives each site's name and the ID of its new process group."""
+        self._on_start = on_start
         self._run_directory = run_directory
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._is_aborted = False
@@ -77,7 +84,14 @@ class Load:
                 if self._is_aborted:
                     return
                 with (self._run_directory.sites_directory / site / "log.txt").open("ab") as log:
-                    process = subprocess.Popen(command, stderr=log, env=environment)
+                    process = subprocess.Popen(
+                        command,
+                        stderr=log,
+                        env=environment,
+                        process_group=0 if self._on_start else None,
+                    )
                 self._processes[site] = process
+                if self._on_start:
+                    self._on_start(site, process.pid)
             if process.wait() != -signal.SIGKILL:
                 return

@@ -8,15 +8,32 @@ from safetensors.numpy import save_file
 
 from blockfed.model.record import Record
 from blockfed.operator.operator import Operator
+from blockfed.site.privacy.policy import POLICY_FILE_NAME, write_default_policy
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.history import Probe, Violation, check_history
 from blockfed.testing.history.events import OBSERVER, READER
 from blockfed.testing.record import read_events
+from blockfed.testing.relay import RegionLink
 
 ENROLLMENT_TIMEOUT_SECONDS = 180
 CONTINUOUS_SITE_COUNT = 3
 CONNECTION_LIMITS = {"continuous-0": 1, "continuous-1": 4, "site-3": 1, "site-4": 2}
+MACHINE_REGIONS = ("us", "us", "us", "eu", "eu", "asia")
+SITE_REGIONS = (
+    "us",
+    "us",
+    "eu",
+    "us",
+    "asia",
+    "eu",
+)  # in turn; the first three have the rare block
+RESTRICTED_SITE = "site-2"  # it uploads only to its own region
+REGION_LINKS = (
+    RegionLink(regions=("us", "eu"), round_trip_ms=80),
+    RegionLink(regions=("us", "asia"), round_trip_ms=150),
+    RegionLink(regions=("eu", "asia"), round_trip_ms=250),
+)
 
 
 class Plan(Record):
@@ -31,6 +48,7 @@ class Plan(Record):
     has_overlapping_updates: bool = False  # a site may start an update while another is pending
     worker_count: int = 4
     workers_per_machine: int = 1
+    has_regions: bool = False
 
     @property
     def actor_names(self) -> list[str]:
@@ -49,6 +67,14 @@ class Plan(Record):
         return self.replace(
             probe=probe, has_overlapping_updates=True, worker_count=6, workers_per_machine=2
         )
+
+    def add_regions(self) -> Self:
+        """Return this plan with three regions of unequal size."""
+        worker_count = len(MACHINE_REGIONS) * self.workers_per_machine
+        return self.replace(has_regions=True, worker_count=worker_count)
+
+    def get_site_region(self, site: str) -> str:
+        return SITE_REGIONS[self.actor_names.index(site) % len(SITE_REGIONS)]
 
     def enable_masking(self) -> Self:
         """Return this plan with secure aggregation, and 14 sites that have the rare modality."""
@@ -98,6 +124,11 @@ class RunDirectory:
         plan = self.read_plan()
         sites = {name: plan.probe.get_modalities(name) for name in plan.actor_names}
         operator.enroll_sites(sites, self.sites_directory, timeout=ENROLLMENT_TIMEOUT_SECONDS)
+        if plan.has_regions:
+            path = self.sites_directory / RESTRICTED_SITE / POLICY_FILE_NAME
+            write_default_policy(path.parent)
+            region = plan.get_site_region(RESTRICTED_SITE)
+            path.write_text(f'allowed_regions = ["{region}"]\n{path.read_text()}')
 
     def get_stop_path(self, site: str) -> Path:
         """Return the file whose existence asks `site` to finish its update and exit."""

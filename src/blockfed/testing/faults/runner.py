@@ -29,10 +29,11 @@ from blockfed.testing.faults.catalog import (
     FAULT_TYPES,
     MASKED_FAULT_TYPES,
     NESTED_FAULT_TYPES,
+    REGION_FAULT_TYPES,
 )
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
 from blockfed.testing.faults.load import Load
-from blockfed.testing.faults.plan import Plan, RunDirectory
+from blockfed.testing.faults.plan import MACHINE_REGIONS, REGION_LINKS, Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
 from blockfed.testing.history.events import OPERATOR, Fault, Report, Scan, SealedLoss, Summary
@@ -51,6 +52,7 @@ ALL_FAULT_TYPES = (
     | EXTENDED_FAULT_TYPES
     | COMBINED_FAULT_TYPES
     | MASKED_FAULT_TYPES
+    | REGION_FAULT_TYPES
     | NESTED_FAULT_TYPES
 )
 
@@ -78,9 +80,17 @@ def run_faults(
         plan.worker_count,
         staging_memory_bytes=memory_bytes,
         workers_per_machine=plan.workers_per_machine,
+        regions=MACHINE_REGIONS if plan.has_regions else (),
+        region_links=REGION_LINKS if plan.has_regions else (),
     ) as cluster:
+
+        def locate_site(site: str, pid: int) -> None:
+            cluster.set_site_region(site, pid, plan.get_site_region(site))
+
         run_directory.enroll_sites(cluster.operator)
-        with Load(run_directory, plan.actor_names) as load:
+        with Load(
+            run_directory, plan.actor_names, locate_site if plan.has_regions else None
+        ) as load:
             experiment = Experiment(run_directory, cluster, load)
             try:
                 experiment.wait_for_progress(1)

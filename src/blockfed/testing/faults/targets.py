@@ -83,6 +83,25 @@ def select_leader_and_follower(experiment: Experiment) -> Nodes:
     return [leader, experiment.random.choice(followers)]
 
 
+def select_leader_region(experiment: Experiment) -> Nodes:
+    return _select_region(experiment, select_leader(experiment)[0].region)
+
+
+def select_follower_region(experiment: Experiment) -> Nodes:
+    [leader] = select_leader(experiment)
+    regions = [region for region in experiment.cluster.region_names if region != leader.region]
+    return _select_region(experiment, experiment.random.choice(regions))
+
+
+def select_two_regions(experiment: Experiment) -> Nodes:
+    regions = experiment.random.sample(experiment.cluster.region_names, 2)
+    return [node for region in regions for node in _select_region(experiment, region)]
+
+
+def _select_region(experiment: Experiment, region: str | None) -> Nodes:
+    return [node for node in select_all(experiment) if node.region == region]
+
+
 def select_all(experiment: Experiment) -> Nodes:
     return [node for node in experiment.cluster.nodes if node.is_running]
 
