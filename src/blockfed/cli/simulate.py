@@ -26,7 +26,7 @@ from blockfed.simulation.display import print_report
 from blockfed.simulation.federation import write_federation
 from blockfed.simulation.launcher import Shard
 from blockfed.simulation.population import build_sites, list_worker_groups, partition_sites
-from blockfed.simulation.regions import LEADER_REGION, LOSS_ROUND_INDEX, LocalRegions
+from blockfed.simulation.regions import LOSS_ROUND_INDEX, ROLE_REGIONS, LocalRegions
 from blockfed.simulation.report import Report
 from blockfed.simulation.resources import (
     SHARED_MACHINE_FRACTION,
@@ -131,7 +131,7 @@ def run_simulation(
         str | None,
         _create_option(
             LOCAL_PANEL,
-            f"Stop the servers of this region, or of the `{LEADER_REGION}`, in the second upload.",
+            "Stop its servers during the second upload. Also: leader, follower.",
             "--lose-region",
             metavar="REGION",
         ),
@@ -236,7 +236,7 @@ def _check_region(option: str, name: str, known_names: Sequence[str]) -> None:
 
 
 def _check_region_loss(workload: Workload, name: str, round_count: int, replica_count: int) -> None:
-    if name != LEADER_REGION:
+    if name not in ROLE_REGIONS:
         _check_region("--lose-region", name, list(workload.regions))
     if min(len(workload.regions), replica_count) < 3 or round_count < LOSS_ROUND_INDEX + 2:
         raise ConfigurationError(

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from blockfed.testing import LocalCluster
 
-LEADER_REGION = "leader"
+ROLE_REGIONS = ("leader", "follower")  # the leader's, and the first other one
 LOSS_ROUND_INDEX = 1  # the round before it opens the connections, and late sites count in the next
 # A replica outside the majority may still be copying a version that every site holds.
 IDLE_INTERVAL_SECONDS = 1
@@ -17,7 +17,7 @@ IDLE_TIMEOUT_SECONDS = 10
 @dataclass(frozen=True)
 class LocalRegions:
     cluster: LocalCluster
-    lost_region: str | None = None  # a name, or `LEADER_REGION`
+    lost_region: str | None = None  # a name, or one of `ROLE_REGIONS`
 
     def add_site_routes(self) -> dict[str, dict[int, int]]:
         return {name: self.cluster.add_site_routes(name) for name in self.cluster.region_names}
@@ -36,8 +36,10 @@ class LocalRegions:
     def lose_region(self) -> None:
         """Stop the servers of `lost_region` without closing a connection, as a power loss does."""
         region = self.lost_region
-        if region == LEADER_REGION:
-            region = self.cluster.get_leader().region
+        if region not in self.cluster.region_names:
+            leader_region = self.cluster.get_leader().region
+            others = [name for name in self.cluster.region_names if name != leader_region]
+            region = leader_region if region == "leader" else others[0]
         nodes = [node for node in self.cluster.nodes if node.region == region]
         for node in nodes:
             node.pause()
