@@ -167,13 +167,13 @@ class Driver:
 
     async def _evaluate_round(self, committed: _CommittedRound) -> RoundReport:
         number, collector, regions = committed.start.number, self._collector, self._cluster.regions
-        ledger = (await self._cluster.leader.call(GET_RECORD, VersionNumber(number=number))).ledger
-        await self._wait_for_sites(number, ledger)
+        record = await self._cluster.leader.call(GET_RECORD, VersionNumber(number=number))
+        await self._wait_for_sites(number, record.ledger)
         if regions and not self._workload.has_deadline:
             await regions.wait_until_idle()
         before, self._usage = self._usage, await self._measure_usage()
         after = self._usage
-        counted = await self._verify_version(number, ledger)
+        counted = await self._verify_version(number, record.ledger)
         link_bytes = after.cross_region_bytes - before.cross_region_bytes
 
         results = list(collector.results[number].values())
@@ -181,6 +181,7 @@ class Driver:
         counted_indexes = {r.site_index for r in counted if r.round_number == number}
         return RoundReport(
             version_number=number,
+            version_digest=record.digest,
             counted_site_count=len(counted),
             stale_site_count=sum(result.base_version < number - 1 for result in counted),
             refused_site_count=sum(result.refusal_reason is not None for result in results),

@@ -44,6 +44,7 @@ class RegionFigures(Record):
 
 class RoundReport(RoundFigures):
     version_number: int
+    version_digest: str
     counted_site_count: int
     stale_site_count: int
     refused_site_count: int
