@@ -48,5 +48,7 @@ In one run of ZeRO stage 2 on two ranks, each of the three files was refused, an
 | Store the bytes as uint8 | `load_state_dict` would convert an export's bytes as numbers |
 | Omit them, like other quantized bases (chosen) | Each site supplies the base. It is compared only if the federation has unquantized values. |
 
+The two common float8 dtypes later entered the [frozen base](constants.md), which refuses 0.3.1 sites anyway.
+
 complex128 is refused instead: it is no quantized base, and omitting it would let sites differ unnoticed.
 These options were compared by reasoning; only the chosen ones were built.

@@ -4,6 +4,7 @@ from blockfed import platform_check  # noqa: F401 (it must run before the other 
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.frozen_base import ChangedConstantError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import RefusalReason, RequestError, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
@@ -16,6 +17,7 @@ from blockfed.site.submission.cancellation import UpdateCancelledError
 
 __all__ = [
     "BlockfedError",
+    "ChangedConstantError",
     "Client",
     "ConfigurationError",
     "DryRun",

@@ -45,12 +45,15 @@ class Auditor:
         self._once_frozen_blocks = set()
         self._last_batch_ids = {}  # by group name, of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
+        self._damaged_services = {}  # by node and path: the process that ran at the corruption
+        self._exempt_constants = {}  # by node and candidate
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
 
     def record_corruption(self, node, path):
         """Must precede the corruption of `path`."""
         self.corrupted_digests.setdefault(node, set()).update(DIGEST_PATTERN.findall(path))
+        self._damaged_services[node, path] = node.service
         file = path, node.disk.read_durable_image()[path]
         for exempt_files in self._exempt_files.get(node, {}).values():
             exempt_files.append(file)
@@ -151,7 +154,8 @@ class Auditor:
 
     def _list_required_digests(self):
         return {record.digest for record in self.versions}.union(
-            *(self.versions[number].chunk_digests for number in self.state.retained_versions)
+            self._cluster.federation.layout.schema.frozen_digests,
+            *(self.versions[number].chunk_digests for number in self.state.retained_versions),
         )
 
     def _list_lossy_steps(self):
@@ -166,6 +170,13 @@ class Auditor:
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
             self._exempt_files.setdefault(callee, {}).setdefault(message.record.digest, [])
+            # No vote rereads the frozen base. A replica that finds damage removes the file.
+            self._exempt_constants.setdefault((callee, message.record.digest), set()).update(
+                digest
+                for digest in self._cluster.federation.layout.schema.frozen_digests
+                if self._damaged_services.get((callee, f"chunks/{digest}"), ()) is callee.service
+                and (callee.disk.directory / "chunks" / digest).exists()
+            )
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
 
@@ -254,6 +265,7 @@ class Auditor:
                 min_examples=10**12 * is_frozen,
             )
         holders, contents = [], {}
+        frozen_digests = self._cluster.federation.layout.schema.frozen_digests
         for node in self._cluster.replicas:
             files = self.read_intact_files(node)
             contents |= files
@@ -263,14 +275,15 @@ class Auditor:
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:
                 digests |= self.destroyed_digests.get(node, set())
-            if digests >= {record.digest, *record.chunk_digests}:
+            digests |= self._exempt_constants.get((node, record.digest), set())
+            if digests >= {record.digest, *record.chunk_digests, *frozen_digests}:
                 holders.append(node.name)
         if len(holders) <= len(self._cluster.replicas) // 2:
             self._fail("store", f"P1: version {number} is committed, but only on {holders}")
         elif lost_numbers := [
             n
             for n in self.state.retained_versions
-            if self.versions[n].chunk_digests - contents.keys()
+            if (self.versions[n].chunk_digests | frozen_digests) - contents.keys()
         ]:
             self._fail("store", f"P1: no disk has a chunk of the retained versions {lost_numbers}")
         else:
@@ -284,6 +297,8 @@ class Auditor:
             content[layout.chunks[index].byte_range] = memoryview(contents[stored.digest])
         names = [name for block in layout.blocks.values() for name in block.tensor_names]
         tensors = {name: layout.view_tensor(content, name) for name in names}
+        for name, digests in layout.schema.frozen_base.items():
+            tensors[name] = np.frombuffer(b"".join(map(contents.get, digests)), np.float16)
         revisions = {name: entry.revision for name, entry in manifest.blocks.items()}
         blocks = self._cluster.probe.observe_version(tensors, revisions, include_patterns=True)
         self._workload.record(events.Fetch, OPERATOR, number=manifest.number, blocks=blocks)

@@ -166,12 +166,15 @@ async def _change_roster_randomly(simulation, counts):
             node.loop.create_task(add_site(node, site, kind))
 
 
-def run_masked_schedule(seed, download="float32"):
+def run_masked_schedule(seed, download="float32", has_frozen_base=False):
     """Odd seeds also force delegated chunks and compaction."""
     generator, auditors = random.Random(seed), []
     config = draw_config(generator)
     encodings = EncodingConfig(download=download)
-    config = replace(config, probe=config.probe.replace(is_masked=True, encodings=encodings))
+    probe = config.probe.replace(
+        is_masked=True, encodings=encodings, has_frozen_base=has_frozen_base
+    )
+    config = replace(config, probe=probe)
     probability = generator.choice([0.1, 0.25, 0.5])
     features = [name for name in FEATURES if generator.random() < probability]
     other_steps = [*faults.ROUND_STEPS, *faults.RECOVERY_STEPS, masks.CHECK_ENVELOPES.path]

@@ -25,7 +25,7 @@ from blockfed.testing.history.events import (
     Scan,
     Submit,
 )
-from blockfed.testing.history.probe import BLOCK_MODALITIES
+from blockfed.testing.history.probe import BLOCK_MODALITIES, FROZEN_TENSOR, FROZEN_VALUES
 from blockfed.testing.record import Recorder, read_events
 
 PROBE = Probe(chunk_bytes=1024)
@@ -470,3 +470,23 @@ def test_record_keeps_order_across_processes_and_ignores_torn_line(server, tmp_p
 
     assert len(events) == len(server.events)
     assert check_history(PROBE, events) == []
+
+
+@pytest.mark.parametrize(
+    ("frozen_tensors", "expected_promises"),
+    [
+        ({FROZEN_TENSOR: FROZEN_VALUES}, []),
+        ({FROZEN_TENSOR: FROZEN_VALUES[::-1]}, ["P2"]),
+        ({}, ["P2"]),
+    ],
+    ids=["intact", "changed", "missing"],
+)
+def test_each_fetch_must_have_the_frozen_base(frozen_tensors, expected_promises):
+    server, probe = ModelServer(), PROBE.replace(has_frozen_base=True)
+    tensors, revisions = server.versions[0]
+
+    server.fetch_version(
+        "site-0", blocks=probe.observe_version(tensors | frozen_tensors, revisions, False)
+    )
+
+    assert [v.promise for v in check_history(probe, server.events)] == expected_promises

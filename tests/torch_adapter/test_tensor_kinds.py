@@ -11,6 +11,7 @@ from torch import nn
 
 from blockfed.cli.exchange import fetch_version, submit_update
 from blockfed.errors import ConfigurationError
+from blockfed.model.record import compute_digest
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.rpc import Address
 from blockfed.server.cluster.initialize import initialize_federation
@@ -23,11 +24,15 @@ from blockfed.torch import join_continuously, join_federation, write_initial_mod
 from blockfed.torch.module.binding import ModelBinding
 
 TIMEOUT = 60
+FLOAT8_NAMES = "float8_e4m3fn", "float8_e5m2"
 QUANTIZED_DTYPES = [
-    getattr(torch, name) for name in dir(torch) if name.startswith(("float8_", "float4_"))
+    getattr(torch, name)
+    for name in dir(torch)
+    if name.startswith(("float8_", "float4_")) and name not in FLOAT8_NAMES
 ]
 CONSTANT_DTYPES = [
-    getattr(torch, name) for name in ("bool", "uint16", "uint32", "uint64", "complex64", "float64")
+    getattr(torch, name)
+    for name in ("bool", "uint16", "uint32", "uint64", "complex64", "float64", *FLOAT8_NAMES)
 ]
 VIEWS = {"tie": lambda x: x, "transpose": lambda x: x.T, "rows": lambda x: x[1:3]}
 
@@ -119,6 +124,19 @@ def test_quantized_dtype_enters_no_schema(tmp_path, dtype, save):
     save({"base": torch.ones(4, dtype=torch.uint8).view(dtype)}, tmp_path / "model")
     with pytest.raises(ConfigurationError, match=r"'base'.*remove it.*dequantize"):
         initialize_schema(tmp_path / "model", "*")
+
+
+@pytest.mark.parametrize("save", [torch.save, save_file])
+@pytest.mark.parametrize("dtype_name", FLOAT8_NAMES)
+def test_float8_tensor_keeps_its_bytes_in_the_frozen_base(tmp_path, dtype_name, save):
+    save(
+        {"base": torch.ones(4, dtype=torch.uint8).view(getattr(torch, dtype_name))},
+        tmp_path / "model",
+    )
+
+    assert initialize_schema(tmp_path / "model", "*").frozen_base == {
+        "base": (compute_digest(bytes([1] * 4)),)
+    }
 
 
 def test_float8_base_must_match_a_dequantized_one(tmp_path):

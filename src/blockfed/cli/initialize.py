@@ -94,6 +94,7 @@ def create_federation(
         f"each directory in {directory / nodes.NODES_DIRECTORY_NAME} to its machine."
     )
     _print_transfer_times(layout, is_masked=federation.secure_aggregation is not None)
+    _print_frozen_base(layout.schema)
     _print_lookup_tables(layout.schema, federation.initial_settings)
     if mask_nodes:
         credentials_directory = directory / nodes.MASK_CREDENTIALS_DIRECTORY_NAME
@@ -130,6 +131,15 @@ def _print_transfer_times(layout: Layout, is_masked: bool) -> None:
         f"At {EXAMPLE_MBIT_PER_SECOND} Mbit/s, {transfer} about {times}. "
         "Set the encodings in [encodings], or with `blockfed config set`."
     )
+
+
+def _print_frozen_base(schema: Schema) -> None:
+    if schema.frozen_base:
+        megabytes = sum(schema.tensors[name].byte_count for name in schema.frozen_base) / 1e6
+        print(
+            f"The frozen base of {megabytes:,.1f} MB is stored once, and is part of no round. "
+            "Sites need blockfed 0.4.0 or later."
+        )
 
 
 def _print_lookup_tables(schema: Schema, settings: Settings) -> None:

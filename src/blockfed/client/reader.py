@@ -6,13 +6,14 @@ from dataclasses import replace
 from pathlib import Path
 
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
+from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.leases import lease_versions
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
 from blockfed.client.version_cache import Version, VersionCache
 from blockfed.client.version_file import write_version_file
 from blockfed.model.layout import Layout
-from blockfed.model.schema import format_names
+from blockfed.model.schema import Schema, format_names
 from blockfed.protocol import operators
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_VERSION_NAMES
@@ -21,6 +22,10 @@ from blockfed.storage.temporary_directory import create_temporary_directory
 
 class VersionReader(Session):
     """A site's or an operator's session. Unlike `Client`, it does not resume an outbox."""
+
+    def fetch_schema(self, timeout: float | None = None) -> Schema:
+        """Return the servers' current schema."""
+        return self.run_coroutine(fetch_profile(self._leader), timeout).layout.schema
 
     def get_version_names(self, timeout: float | None = None) -> dict[str, int]:
         """Return the number of each version that an operator has named, by name."""
@@ -105,4 +110,5 @@ class VersionReader(Session):
             layout = profile.layout.select_extensions(manifest.extensions)
             version = cache.open_version(version_id, manifest, list(layout.blocks))
             version = replace(version, file=None)  # closes the file before the directory's removal
-            return version, layout
+        reader = FrozenBaseReader(self._leader, layout.schema, None)
+        return self.run_coroutine(reader.complete_version(version), timeout), layout

@@ -7,7 +7,10 @@ from typing import Any
 
 import numpy as np
 
+# Only the frozen base has these.
+FLOAT8_NAMES = {"F8_E4M3": "float8_e4m3fn", "F8_E5M2": "float8_e5m2"}
 NUMPY_NAMES = {
+    **FLOAT8_NAMES,
     "F32": "float32",
     "F16": "float16",
     "BF16": "bfloat16",
@@ -27,7 +30,7 @@ _QUANTIZED_NAME = re.compile(r"F[468](_|$)|torch\.(float[468]_|qu?int|bits|u?int
 
 @functools.cache
 def get_dtype(name: str) -> np.dtype[Any]:
-    if name == "BF16":
+    if name == "BF16" or name in FLOAT8_NAMES:
         # This registers the name. It takes a second, as long as the rest of a process's start-up.
         importlib.import_module("ml_dtypes")
     return np.dtype(NUMPY_NAMES[name])

@@ -8,6 +8,7 @@ from pydantic import JsonValue
 from blockfed.errors import ConfigurationError
 from blockfed.model.adapters import ADAPTERS_KEY, merge_adapter_metadata
 from blockfed.model.config import FederationConfig, OptimizerSettings, Settings, list_modalities
+from blockfed.model.dtypes import FLOAT8_NAMES
 from blockfed.model.lookup_tables import METADATA_KEY, LookupTables, detect_tables
 from blockfed.model.schema import (
     Schema,
@@ -45,6 +46,11 @@ def build_extension(
     if not (blocks := tuple(b for b in config.blocks if b.name not in existing_names)):
         raise ConfigurationError("the running model already has every block of the configuration")
     tensors = {name: value for name, value in new.tensors.items() if name not in schema.tensors}
+    if names := [name for name, tensor in tensors.items() if tensor.dtype in FLOAT8_NAMES]:
+        raise ConfigurationError(
+            f"the new tensors {format_names(names)} have a float8 dtype, which only the initial "
+            "model may have; convert them to bfloat16"
+        )
     metadata = {k: v for k, v in new.file_metadata.items() if schema.file_metadata.get(k) != v}
     if text := metadata.get(ADAPTERS_KEY):
         earlier_text = schema.file_metadata.get(ADAPTERS_KEY)

@@ -3,6 +3,7 @@
 A version's content is one byte range. Each block is a run of sections, each section holds the
 block's tensors of one kind and dtype in name order, and each section is cut into chunks.
 Parameters and buffers are stored as float32 whatever their dtype; constants keep their bytes.
+The frozen base is no part of the layout.
 """
 
 import functools
@@ -122,7 +123,8 @@ class Layout:
 
         names_by_block = defaultdict(list)
         for name, tensor in sorted(schema.tensors.items()):
-            names_by_block[tensor.block].append(name)
+            if name not in schema.frozen_base:
+                names_by_block[tensor.block].append(name)
         first_names = {extension.blocks[0].name for extension in extensions}
         for config in schema.blocks:
             if config.name in first_names:

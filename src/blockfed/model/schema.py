@@ -15,6 +15,7 @@ from pydantic import Field
 from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig, EncodingConfig, FederationConfig
 from blockfed.model.dtypes import (
+    FLOAT8_NAMES,
     NUMPY_NAMES,
     TRAINABLE_DTYPES,
     describe_unsupported_dtype,
@@ -30,7 +31,7 @@ from blockfed.model.lookup_tables import (
     infer_index_source,
     select_large_tables,
 )
-from blockfed.model.record import OMIT_IF_EMPTY, Record
+from blockfed.model.record import OMIT_IF_EMPTY, Digest, Record
 from blockfed.model.statistics import find_possible_statistics, get_buffer_key
 
 DEFAULT_BUFFER_PATTERNS = ("*.running_mean", "*.running_var", "running_mean", "running_var")
@@ -49,6 +50,10 @@ class TensorHeader(Record):
     @property
     def element_count(self) -> int:
         return math.prod(self.shape)
+
+    @property
+    def byte_count(self) -> int:
+        return self.element_count * get_dtype(self.dtype).itemsize
 
 
 class TensorSchema(TensorHeader):
@@ -78,6 +83,13 @@ class Schema(Record):
     declared_tables: LookupTables | None = None  # None in a schema that release 0.1.0 stored
     # By block of an extension: the number of the first version that has it.
     appended_blocks: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
+    # The constants that are stored once, outside the layout, with the digests of each one's chunks.
+    # Only the initial schema has any, so a manifest's `schema_digest` names them all.
+    frozen_base: Annotated[dict[str, tuple[Digest, ...]], OMIT_IF_EMPTY] = {}
+
+    @property
+    def frozen_digests(self) -> frozenset[Digest]:
+        return frozenset[Digest]().union(*self.frozen_base.values())
 
     def append_extension(self, extension: SchemaExtension) -> "Schema":
         numbers = {block.name: extension.version_number for block in extension.blocks}
@@ -92,6 +104,7 @@ class Schema(Record):
             file_metadata=self.file_metadata | extension.file_metadata,
             declared_tables=self.lookup_tables | extension.lookup_tables,
             appended_blocks=self.appended_blocks | numbers,
+            frozen_base=self.frozen_base,
         )
 
     def list_absent_blocks(self, tensor_names: Collection[str]) -> set[str]:
@@ -132,11 +145,13 @@ def build_schema(
     """Assign each tensor in `headers` to its block, or raise an error that names the cause.
 
     `existing_names` are those of a running model, whose kinds need no declaration.
+    The result's `frozen_base` has no digests yet.
     """
     metadata = dict(sorted((file_metadata or {}).items()))
     blocks_by_tensor = _assign_blocks(config, headers, metadata)
     configured = match_model_patterns(config, headers, metadata)
     constant_names, buffer_names = configured["constants"], configured["buffers"]
+    listed_names = set(constant_names)
     declared_names = buffer_names | configured["parameters"]
     for name in headers.keys() - declared_names:
         if metadata.get(get_buffer_key(name)) == "true":
@@ -161,7 +176,8 @@ def build_schema(
         block = blocks_by_tensor[name]
         if header.dtype not in NUMPY_NAMES:
             raise ConfigurationError(describe_unsupported_dtype(name, header.dtype))
-        if name in constant_names or get_dtype(header.dtype).kind in "biu":
+        is_untrainable = header.dtype in FLOAT8_NAMES or get_dtype(header.dtype).kind in "biu"
+        if name in constant_names or is_untrainable:
             kind = TensorKind.CONSTANT
         elif header.dtype in TRAINABLE_DTYPES or block.private:
             kind = TensorKind.BUFFER if name in buffer_names else TensorKind.PARAMETER
@@ -185,6 +201,11 @@ def build_schema(
             "become invalid if their deltas are added; list them in model.buffers to average "
             "them, in model.constants, or in model.parameters if an optimizer trains them"
         )
+    frozen_weights = {  # a forward pass may change the other constants, so each load resets those
+        name
+        for name in listed_names - buffer_names
+        if not (is_extra_state(name) or name.endswith("num_batches_tracked"))
+    }
     return Schema(
         chunk_bytes=config.cluster.chunk_bytes,
         blocks=config.blocks,
@@ -192,6 +213,12 @@ def build_schema(
         encodings=config.encodings.build_schema_encodings(),
         file_metadata=metadata,
         declared_tables=tables,
+        frozen_base={
+            name: ()
+            for name, tensor in tensors.items()
+            if name in frozen_weights or tensor.dtype in FLOAT8_NAMES
+            if not blocks_by_tensor[name].private
+        },
     )
 
 

@@ -109,12 +109,13 @@ def verify_history(operator: OperatorSession, timeout: float | None = None) -> V
     for check in checks:
         check.wait_until_stored(status.latest.number)
     versions, retained_digests = [], {}
+    frozen_digests = operator.fetch_schema(timeout).frozen_digests
     lost_numbers = set(range(status.latest.number + 1))
     for record in walk_chain(operator, status.latest, timeout):
         versions.append(version := record.id)
         lost_numbers.remove(version.number)
         if version.number in status.retained_versions:
-            retained_digests[version.number] = record.chunk_digests
+            retained_digests[version.number] = record.chunk_digests | frozen_digests
         if version.number % MAX_ITEMS_PER_CHECK == 0 or len(versions) == MAX_ITEMS_PER_CHECK:
             for check in checks:
                 check.verify_items(StoredItems(versions=tuple(versions)))

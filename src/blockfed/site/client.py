@@ -12,6 +12,8 @@ from collections.abc import Callable, Collection, Mapping
 from concurrent.futures import CancelledError, Future
 from typing import Any
 
+from numpy.typing import NDArray
+
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.reader import VersionReader
@@ -169,18 +171,23 @@ class Client(VersionReader):
         number: int | None = None,
         *,
         site_blocks_only: bool = False,
+        with_frozen_base: bool = True,
         timeout: float | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> Version:
         """Return the latest version, or version `number` if it is not below one seen before.
 
         `site_blocks_only` leaves out the blocks that need a modality that the site lacks.
+        `with_frozen_base=False` leaves out the frozen base, which a client otherwise reads once.
         `on_progress(completed_bytes, total_bytes)` is called from the client's threads, in turn.
         """
         if number is not None and (number := operator.index(number)) < 0:
             raise VersionUnavailableError(f"version {number} does not exist; the first is 0")
         fetch = self._site.fetch_version(
-            number=number, site_blocks_only=site_blocks_only, on_progress=on_progress
+            number=number,
+            site_blocks_only=site_blocks_only,
+            with_frozen_base=with_frozen_base,
+            on_progress=on_progress,
         )
         return self.run_coroutine(fetch, timeout)
 
@@ -189,23 +196,37 @@ class Client(VersionReader):
         after: int,
         *,
         site_blocks_only: bool = False,
+        with_frozen_base: bool = True,
         timeout: float | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> Version:
         """Return the latest version as soon as its number is above `after`."""
         fetch = self._site.fetch_version(
-            after=operator.index(after), site_blocks_only=site_blocks_only, on_progress=on_progress
+            after=operator.index(after),
+            site_blocks_only=site_blocks_only,
+            with_frozen_base=with_frozen_base,
+            on_progress=on_progress,
         )
         return self.run_coroutine(fetch, timeout)
 
     def start_fetch(
-        self, after: int | None = None, *, site_blocks_only: bool = False
+        self,
+        after: int | None = None,
+        *,
+        site_blocks_only: bool = False,
+        with_frozen_base: bool = True,
     ) -> Future[Version]:
         """Fetch the latest version, once it is above `after`, in the background."""
         after = None if after is None else operator.index(after)
         return self._start_coroutine(
-            self._site.fetch_version(after=after, site_blocks_only=site_blocks_only)
+            self._site.fetch_version(
+                after=after, site_blocks_only=site_blocks_only, with_frozen_base=with_frozen_base
+            )
         )
+
+    def fetch_frozen_tensor(self, name: str, *, timeout: float | None = None) -> NDArray[Any]:
+        """Return one tensor of `get_schema().frozen_base`. It is downloaded once, and cached."""
+        return self.run_coroutine(self._site.fetch_frozen_tensor(name), timeout)
 
     def get_round_info(self, timeout: float | None = None) -> RoundInfo:
         """Return the open round's deadline and settings."""

@@ -6,6 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from blockfed.client.frozen_base import read_cached_tensor
 from blockfed.client.version_cache import Version, VersionCache
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
@@ -21,6 +22,7 @@ from blockfed.site.submission.egress import EgressGuard, compute_payload_digest
 from blockfed.site.submission.outbox import Outbox
 from blockfed.site.submission.update_builder import UpdateBuilder
 from blockfed.site.training_script import TrainingScript, compute_script_digest
+from blockfed.site.updates.frozen_base import list_inexact_tensors, validate_rounding
 from blockfed.site.updates.precision import list_precisions
 from blockfed.site.updates.tensor_summary import TensorSummary, summarize_tensors
 from blockfed.storage.temporary_directory import create_temporary_directory
@@ -118,6 +120,8 @@ class DryRun:
         permitted_blocks = profile.layout.get_permitted_blocks(profile.modalities)
         revisions = {k: n for k, n in base.block_revisions.items() if k in permitted_blocks}
         base = replace(base, block_revisions=revisions)  # so the encoder refuses any other block
+        for name in list_inexact_tensors(self.schema, tensors):
+            validate_rounding(name, tensors, read_cached_tensor(self.directory, self.schema, name))
         builder = UpdateBuilder(
             self.directory,
             profile,

@@ -8,7 +8,10 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from numpy.typing import NDArray
+
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
+from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.verified_chunks import VerifiedChunks
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
@@ -41,6 +44,7 @@ from blockfed.site.submission.missing_base import create_base_error
 from blockfed.site.submission.outbox import Outbox, OutboxEntry
 from blockfed.site.submission.update_builder import UpdateBuilder
 from blockfed.site.updates.delta import DeltaEncoder
+from blockfed.site.updates.frozen_base import list_inexact_tensors, validate_rounding
 from blockfed.site.updates.precision import PrecisionSelector, list_precisions
 from blockfed.transport.leader import LeaderClient
 
@@ -73,6 +77,7 @@ class Site:
         self._profile: Profile | None = None
         self._fetched_number = -1  # the highest version that this client has fetched
         self._fetcher: VersionFetcher | None = None
+        self._frozen_base: FrozenBaseReader | None = None
         self._verified = VerifiedChunks()
         self._selector = PrecisionSelector(leader)
         self._delivery = UpdateDelivery(
@@ -114,6 +119,7 @@ class Site:
         number: int | None = None,
         after: int | None = None,
         site_blocks_only: bool = False,
+        with_frozen_base: bool = True,
         on_progress: ProgressCallback | None = None,
     ) -> Version:
         profile = await self.get_profile()
@@ -151,8 +157,16 @@ class Site:
                 block_names = select_blocks(layout)
                 result = await asyncio.to_thread(cache.open_version, version, manifest, block_names)
                 self._verified = cache.verified
+                if with_frozen_base:
+                    return await self._get_frozen_base(profile).complete_version(result)
                 return result
             cache.close_files()
+
+    async def fetch_frozen_tensor(self, name: str) -> NDArray[Any]:
+        profile = await self.get_profile()
+        if name not in profile.layout.schema.frozen_base:
+            raise ConfigurationError(f"the frozen base has no tensor {name!r:.200}")
+        return await self._get_frozen_base(profile).read_tensor(name)
 
     async def reopen_version(
         self, version: VersionId, on_progress: ProgressCallback | None = None
@@ -215,6 +229,10 @@ class Site:
             base = await run_until_cancelled(self.reopen_version(base.id), is_cancelled)
         profile = await self._adopt_stored_profile(base.number, base.block_revisions)
         layout = profile.layout
+        if layout.schema.frozen_base:
+            for name in await asyncio.to_thread(list_inexact_tensors, layout.schema, tensors):
+                expected = await run_until_cancelled(self.fetch_frozen_tensor(name), is_cancelled)
+                await asyncio.to_thread(validate_rounding, name, tensors, expected)
         builder = UpdateBuilder(
             self._directory,
             profile,
@@ -296,12 +314,19 @@ class Site:
         """Return the last reason why an operation could not proceed."""
         updates = self.pending_updates.values()
         senders = [update.sender for update in updates if update.sender]
-        errors = [owner.last_error for owner in (self._fetcher, *senders) if owner]
+        owners = self._fetcher, self._frozen_base, *senders
+        errors = [owner.last_error for owner in owners if owner]
         causes = [
             *filter(None, [*errors, *(update.wait_cause for update in updates)]),
             *(f"the update is {sender.state}" for sender in senders),
         ]
         return str(causes[0]) if causes else None
+
+    def _get_frozen_base(self, profile: Profile) -> FrozenBaseReader:
+        if self._frozen_base is None:
+            schema = profile.layout.initial_schema
+            self._frozen_base = FrozenBaseReader(self._leader, schema, self._directory)
+        return self._frozen_base
 
     async def _fetch_profile(self) -> Profile:
         seen = read_highest_version(self._directory)

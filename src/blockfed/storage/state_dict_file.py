@@ -11,7 +11,7 @@ from typing import Any, cast
 from numpy.typing import NDArray
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.dtypes import NUMPY_NAMES, describe_unsupported_dtype, get_dtype
+from blockfed.model.dtypes import FLOAT8_NAMES, NUMPY_NAMES, describe_unsupported_dtype, get_dtype
 from blockfed.model.schema import TensorHeader, format_names, is_extra_state
 from blockfed.storage.overlaps import find_overlaps, get_view_key
 from blockfed.storage.rank_files import GATHER_REMEDY
@@ -72,6 +72,8 @@ class StateDictFile:
         self._tensors[name], dtype = tensor, get_dtype(dtype_name)  # each chunk reads it again
         if tensor.dtype == torch.bfloat16:
             tensor = tensor.view(torch.int16)
+        elif dtype_name in FLOAT8_NAMES:
+            tensor = tensor.view(torch.int8)
         return cast(NDArray[Any], tensor.numpy().view(dtype))
 
 

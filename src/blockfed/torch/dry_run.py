@@ -2,12 +2,15 @@
 
 import contextlib
 from collections.abc import Callable, Mapping
+from functools import partial
 from pathlib import Path
 from typing import SupportsFloat
 
 from torch import nn
 
+from blockfed.client.frozen_base import read_cached_tensor
 from blockfed.errors import ConfigurationError
+from blockfed.model.frozen_base import ChangedConstantError
 from blockfed.model.schema import format_names
 from blockfed.site.dry_run import DryRun, UpdatePreview
 from blockfed.site.privacy.policy import read_policy
@@ -16,10 +19,12 @@ from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.loops.session import build_update
 from blockfed.torch.module.binding import ModelBinding, TrainedArrays
 from blockfed.torch.module.evaluation_state import enter_training_mode
+from blockfed.torch.module.frozen_base import list_constants, load_frozen_base
 from blockfed.torch.module.statistics import find_frozen_layers, freeze_layers
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.optim.step_counter import StepCounter
 from blockfed.torch.privacy.dp_session import NoisyValueSelector, PrivateSession
+from blockfed.torch.tensors.constants import ConstantCheck
 from blockfed.torch.tensors.naming import is_sharded_module
 
 
@@ -42,6 +47,8 @@ def preview_update(
             f"the site's cache lacks the blocks {format_names(missing_blocks)}; "
             "run `blockfed fetch` without --site-blocks-only"
         )
+    names = list_constants(binding)
+    constants = ConstantCheck(model, names.checked, names.tables)
     discover_optimizers()
     privacy, state_directory = None, dry_run.directory
     if read_policy(dry_run.directory).differential_privacy:
@@ -51,7 +58,9 @@ def preview_update(
         state_directory = privacy.state_directory
     with enter_training_mode(model):
         PrivateStore(state_directory, model).restore_tensors(binding.private_tensors)
+        load_frozen_base(binding, partial(read_cached_tensor, dry_run.directory, dry_run.schema))
         binding.load_version(base.tensors)
+        constants.record_load(names.checked)
     with (
         contextlib.closing(NoisyValueSelector() if privacy else BlockSelector()) as selector,
         freeze_layers(model, find_frozen_layers(binding)),
@@ -65,6 +74,8 @@ def preview_update(
             raise TypeError(f"train must return metrics by name or None, not {type(metrics)}")
         binding = ModelBinding(model, dry_run.schema, dry_run.modalities)  # `train` may move it
         with enter_training_mode(model):
+            if changed_names := constants.list_changes(names.checked):
+                raise ChangedConstantError(changed_names)
             update = build_update(
                 binding,
                 selector,

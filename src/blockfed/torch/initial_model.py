@@ -5,14 +5,14 @@ import glob
 import itertools
 import json
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from pathlib import Path
 
 import torch
 from torch import nn
 
 from blockfed.model.config import parse_config
-from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE, TRAINABLE_DTYPES
+from blockfed.model.dtypes import FLOAT8_NAMES, MAX_INITIAL_BUFFER_VALUE, TRAINABLE_DTYPES
 from blockfed.model.lookup_tables import (
     METADATA_KEY,
     IndexSource,
@@ -32,7 +32,7 @@ from blockfed.storage.overlaps import find_overlaps
 from blockfed.torch.boundaries.storage import save_tensors
 from blockfed.torch.module.lookup_tables import classify_tables
 from blockfed.torch.module.statistics import find_pretrained_variances
-from blockfed.torch.tensors.adapters import build_adapter_metadata
+from blockfed.torch.tensors.adapters import build_adapter_metadata, find_frozen_parameters
 from blockfed.torch.tensors.arrays import get_dtype_name
 from blockfed.torch.tensors.buffers import build_quantizer_metadata, build_spectral_metadata
 from blockfed.torch.tensors.naming import find_ties, get_unwrapped_tensors
@@ -48,6 +48,10 @@ TRAINING_SECTION = """\
 # At most this many passes over a site's examples count per round. More would fit its label noise.
 # Raise it if learning is slow. modalities.NAME.max_local_epochs replaces it; inf is no limit.
 max_local_epochs = 2
+"""
+BASE_COMMENT = """\
+# The constants include the frozen base of a PEFT model, which is stored once and never sent. Remove
+# its patterns to share it instead, if sites train it or merge their adapters into it.
 """
 STATISTICS_COMMENT = """\
 # These batch-norm layers have pretrained statistics, which sites also use in training. Remove a
@@ -93,6 +97,9 @@ def write_initial_model(model: nn.Module, model_path: str | Path, config_path: s
     }
     schema = build_schema(parse_config(text), headers, metadata)
     validate_overlaps(find_overlaps(stored_tensors), schema.tensors)
+    for name in schema.frozen_base:  # a constant buffer stays in each version, which resets it
+        if not isinstance(tensors[name], nn.Parameter) and headers[name].dtype not in FLOAT8_NAMES:
+            metadata[get_buffer_key(name)] = "true"
     save_tensors(model_path, stored_tensors, metadata)
     if not has_config:
         write_file_durably(config_path, text.encode())
@@ -134,9 +141,15 @@ def _draft_config(
     stored_tensors = {name: tensor for name, tensor in tensors.items() if name not in aliases}
     buffers, constants = (list(map(glob.escape, x)) for x in _classify_tensors(stored_tensors))
     frozen_patterns = _draft_frozen_statistics(model, stored_tensors, blocks)
+    frozen_ids = find_frozen_parameters(model)
+    base_names = [name for name, tensor in tensors.items() if id(tensor) in frozen_ids]
+    escaped_names = set(map(glob.escape, base_names))
+    constants = [pattern for pattern in constants if pattern not in escaped_names]
+    constants += _draft_patterns(base_names, tensors.keys() - base_names)
     sections = [DRAFT_HEADER, TRAINING_SECTION]
     if buffers or constants or tables or frozen_patterns:
         section = f"[model]\nbuffers = {_format_array(buffers)}\n"
+        section += BASE_COMMENT if base_names else ""
         section += f"constants = {_format_array(constants)}\n"
         if frozen_patterns:
             section += f"{STATISTICS_COMMENT}frozen_statistics = {_format_array(frozen_patterns)}\n"
@@ -144,6 +157,17 @@ def _draft_config(
     for name, patterns in blocks.items():
         sections.append(f'[[blocks]]\nname = "{name}"\ntensors = {_format_array(patterns)}\n')
     return "\n".join(sections)
+
+
+def _draft_patterns(names: Iterable[str], other_names: Collection[str]) -> list[str]:
+    """Return patterns for `names`. One covers all layer indexes, unless it has `other_names`."""
+    groups: dict[str, list[str]] = {}
+    for name in map(glob.escape, names):
+        groups.setdefault(re.sub(r"(?<=\.)\d+(?=\.)", "*", name), []).append(name)
+    patterns = []
+    for pattern, group in groups.items():
+        patterns += group if len(group) == 1 or fnmatch.filter(other_names, pattern) else [pattern]
+    return patterns
 
 
 def _draft_frozen_statistics(

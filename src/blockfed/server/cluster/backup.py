@@ -47,15 +47,18 @@ def write_backup(
     if any(directory.iterdir()) and not marker_path.exists():
         raise ConfigurationError(f"{directory} is not empty and is not a backup")
     with hold_lock(marker_path):  # an overlapping backup would delete this one's chunks
+        frozen_digests = operator.fetch_schema(timeout).frozen_digests
         while True:
             snapshot = operator.call(GET_SNAPSHOT, Empty(), timeout)
             state = ClusterState.decode(snapshot.values[STATE_KEY])
             numbers = _list_saved_numbers(state)
             with operator.lease_versions(numbers, timeout) as leased_numbers:
                 if leased_numbers == numbers:  # otherwise retention has advanced since the snapshot
-                    _copy_cluster(operator, directory, snapshot, numbers, timeout)
+                    _copy_cluster(operator, directory, snapshot, numbers, frozen_digests, timeout)
                     break
-        _replace_snapshot(VersionDirectory(directory), snapshot, numbers, kept_backup_count)
+        _replace_snapshot(
+            VersionDirectory(directory), snapshot, numbers, frozen_digests, kept_backup_count
+        )
     return state.latest
 
 
@@ -65,7 +68,11 @@ def _list_saved_numbers(state: ClusterState) -> set[int]:
 
 
 def _replace_snapshot(
-    backup: VersionDirectory, snapshot: Snapshot, numbers: set[int], kept_backup_count: int
+    backup: VersionDirectory,
+    snapshot: Snapshot,
+    numbers: set[int],
+    frozen_digests: frozenset[Digest],
+    kept_backup_count: int,
 ) -> None:
     """Store `snapshot`, and delete the chunks that neither it nor a kept backup needs."""
     entries = dict(read_earlier_backups(backup.path).numbers_by_backup)
@@ -78,7 +85,7 @@ def _replace_snapshot(
     write_record(backup.path / SNAPSHOT_FILE_NAME, snapshot)
     versions = backup.list_versions()
     records = (backup.records.read_record(versions[n]) for n in numbers | earlier_backups.numbers)
-    backup.chunks.remove_except({d for r in filter(None, records) for d in r.chunk_digests})
+    backup.chunks.remove_except(frozen_digests.union(*(r.chunk_digests for r in records if r)))
 
 
 def _read_saved_state(backup: VersionDirectory) -> ClusterState | None:
@@ -92,13 +99,14 @@ def _copy_cluster(
     directory: Path,
     snapshot: Snapshot,
     numbers: set[int],
+    frozen_digests: frozenset[Digest],
     timeout: float | None,
 ) -> None:
     """Store every record up to the latest version of `snapshot`, and the chunks of `numbers`."""
     state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
     _prepare_directory(operator, backup, state.latest, timeout)
     records = filter(None, (operator.find_record(number, timeout) for number in numbers))
-    digests = {digest for record in records for digest in record.chunk_digests}
+    digests = frozen_digests.union(*(record.chunk_digests for record in records))
 
     async def store_chunk(digest: Digest, payload: memoryview) -> None:
         await asyncio.to_thread(backup.chunks.write_chunk, digest, payload)

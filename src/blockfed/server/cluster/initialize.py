@@ -18,12 +18,13 @@ from blockfed.model.capacity import (
     find_capacity_fault,
 )
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
+from blockfed.model.frozen_base import split_tensor
 from blockfed.model.hyperparameters import Hyperparameters
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
-from blockfed.model.record import compute_digest
-from blockfed.model.schema import TensorKind, build_schema, validate_overlaps
+from blockfed.model.record import Digest, compute_digest
+from blockfed.model.schema import Schema, TensorKind, build_schema, validate_overlaps
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
@@ -70,9 +71,12 @@ def initialize_federation(
     model.merge_ties()
     layout = Layout(build_schema(config, model.headers, model.metadata))
     validate_overlaps(model.overlaps, layout.schema.tensors)
-    if len(layout.chunks) > MAX_CHUNK_COUNT:
+    frozen_sizes = (model.headers[name].byte_count for name in layout.schema.frozen_base)
+    chunk_bytes = config.cluster.chunk_bytes
+    chunk_count = len(layout.chunks) + sum(-(-size // chunk_bytes) for size in frozen_sizes)
+    if chunk_count > MAX_CHUNK_COUNT:
         raise ConfigurationError(
-            f"the model has {len(layout.chunks)} chunks, above the limit of {MAX_CHUNK_COUNT}; "
+            f"the model has {chunk_count} chunks, above the limit of {MAX_CHUNK_COUNT}; "
             f"raise cluster.chunk_bytes={config.cluster.chunk_bytes}"
         )
     block_count = len(layout.blocks)
@@ -94,10 +98,12 @@ def initialize_federation(
     with create_directory_atomically(directory) as draft:
         first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
         data_directory = first_replica / nodes.DATA_DIRECTORY_NAME
-        record = _store_initial_version(layout, model, config.hyperparameters, data_directory)
+        schema, record = _store_initial_version(
+            layout, model, config.hyperparameters, data_directory
+        )
         federation = Federation(
             name=config.name,
-            encoded_schema=layout.schema.model_dump_json(),
+            encoded_schema=schema.model_dump_json(),
             cluster=config.cluster,
             initial_version=record.id,
             initial_settings=config.settings,
@@ -169,8 +175,11 @@ def _write_node_files(
 
 def _store_initial_version(
     layout: Layout, model: Checkpoint, hyperparameters: Hyperparameters, data_directory: Path
-) -> VersionRecord:
-    """Store version 0 as a candidate. The other replicas copy it when they vote for it."""
+) -> tuple[Schema, VersionRecord]:
+    """Store version 0 as a candidate. The other replicas copy it when they vote for it.
+
+    The returned schema has the digests of the frozen base.
+    """
     chunk_store = ChunkStore(data_directory / "chunks")
 
     def store_chunk(chunk: Chunk) -> StoredChunk:
@@ -179,7 +188,16 @@ def _store_initial_version(
         chunk_store.write_chunk(digest, payload)
         return StoredChunk(digest=digest)
 
+    def store_frozen_tensor(name: str) -> tuple[Digest, ...]:
+        payloads = split_tensor(model[name], layout.schema.chunk_bytes)
+        digests = tuple(map(compute_digest, payloads))
+        for digest, payload in dict(zip(digests, payloads, strict=True)).items():
+            chunk_store.write_chunk(digest, payload)
+        return digests
+
     with ThreadPoolExecutor(PARALLEL_WRITES) as executor:
+        names = layout.schema.frozen_base
+        frozen_base = dict(zip(names, executor.map(store_frozen_tensor, names), strict=True))
         stored_chunks = list(executor.map(store_chunk, layout.chunks))
     entries = {
         name: BlockEntry(
@@ -190,9 +208,10 @@ def _store_initial_version(
         for name, block in layout.blocks.items()
     }
     chunk_store.sync_chunks()
-    schema_digest = compute_digest(layout.schema.encode())
+    schema = layout.schema.replace(frozen_base=frozen_base)
+    schema_digest = compute_digest(schema.encode())
     record = VersionRecord.build(
         None, schema_digest, entries, Ledger(), time.time(), hyperparameters=hyperparameters
     )
     RecordStore(data_directory).write_candidate(record)
-    return record
+    return schema, record

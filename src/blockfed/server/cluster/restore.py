@@ -112,6 +112,7 @@ def restore_backup(
     with _create_draft(data_directory) as draft:
         copy = VersionCopy(source, draft)
         copy.copy_records(federation.initial_version, evaluations.summaries)
+        copy.copy_frozen_base(federation.layout.schema)
         state = copy.copy_chunks(state, survivor_numbers or set())
         record = build_successor(restored, latest.number, actions, evaluations)
         draft.records.commit_record(record)

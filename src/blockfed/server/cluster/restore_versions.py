@@ -7,6 +7,7 @@ from blockfed.model.best_versions import select_retained_versions
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
+from blockfed.model.schema import Schema
 from blockfed.server.cluster.backup_directory import VersionDirectory
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.records import SECONDS_PER_DAY, ClusterState
@@ -53,6 +54,12 @@ class VersionCopy:
                 ancestor_number = record.manifest.rollback_of
             if is_complete or number + MAX_REPORT_DELAY_ROUNDS > source.latest.number:
                 self._summaries[number] = version_summaries
+
+    def copy_frozen_base(self, schema: Schema) -> None:
+        for name, digests in schema.frozen_base.items():
+            if not self._copy_digests(frozenset(digests)):
+                detail = f"a chunk of the constant {name!r} is missing or corrupt"
+                raise ConfigurationError(f"{self._source.description}: {detail}")
 
     def copy_chunks(self, state: ClusterState, survivor_numbers: set[int]) -> ClusterState:
         """Return `state` with the versions that are intact, and report those that are not.
@@ -114,7 +121,10 @@ class VersionCopy:
         version = self._complete_versions.get(number)
         if version is None or (record := self._source.read_record(version)) is None:
             return False
-        for digest in record.chunk_digests - self._copied_digests:
+        return self._copy_digests(record.chunk_digests)
+
+    def _copy_digests(self, digests: frozenset[Digest]) -> bool:
+        for digest in digests - self._copied_digests:
             if (items := self._source.chunks.read_chain(digest)) is None:
                 return False
             self._copy_chain(items)

@@ -37,6 +37,7 @@ from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError,
 from blockfed.server.replica.charges import ChargesCopy
 from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
 from blockfed.server.replica.extension_api import add_extension_routes
+from blockfed.server.replica.frozen_base import FrozenBaseStore
 from blockfed.server.replica.history import History
 from blockfed.server.replica.maintenance_api import add_maintenance_routes
 from blockfed.server.replica.record_store import RecordStore
@@ -114,6 +115,7 @@ class Replica:
         self._version_store = VersionStore(
             federation.layout, self._chunks, records, self.history, downloader
         )
+        self._frozen_base = FrozenBaseStore(federation.layout.schema, self._chunks, downloader)
         self._version_before_read = self.history.highest_version  # which `state` must include
         self._charges = ChargesCopy(data_directory, store)
         self._retention = RetentionRecorder(data_directory)
@@ -154,6 +156,7 @@ class Replica:
                 self._maintain_disk(),
                 self._copy_old_records(),
                 self._scrub_disk(),
+                *([self._maintain_frozen_base()] if self._frozen_base.digests else []),
                 self.coordinator.run(self.disk),
                 self.coordinator.reachability.run_probes(),
             )
@@ -219,6 +222,18 @@ class Replica:
             self._raise_alert("snapshots", f"cannot write snapshots or compact packs: {error}")
         else:
             self._alerts.pop("snapshots", None)
+
+    async def _maintain_frozen_base(self) -> NoReturn:
+        """Verify and repair it before a vote has to wait for that."""
+        await self._changed.wait_until(lambda: self.state is not None)
+        while True:
+            try:
+                await self._frozen_base.verify_chunks(scans_directory=True)
+            except (RequestError, OSError) as error:
+                self._raise_alert("constants", f"cannot vote without intact constants: {error}")
+            else:
+                self._alerts.pop("constants", None)
+            await asyncio.sleep(REPAIR_INTERVAL_SECONDS)
 
     async def _copy_old_records(self) -> NoReturn:
         """No vote waits for this, but the replica is not reported as caught up before it ends."""
@@ -339,6 +354,7 @@ class Replica:
                 await self.history.load_chain(manifest.parent_id)
                 await self.history.save_records()
             await self._copy_candidate(request)
+            await self._frozen_base.verify_chunks()
         except (RequestError, StoreUnavailableError) as error:
             return RequestError(ErrorCode.UNAVAILABLE, f"{self.name} declines: {error}")
         except OSError as error:
@@ -423,6 +439,7 @@ class Replica:
             is_caught_up=self._is_caught_up
             and self.state is not None
             and self._version_store.has_retained_versions(self.state)
+            and self._frozen_base.is_verified
             and self.history.has_old_records,
             is_ahead_of_etcd=bool(self.state and self._find_version_above(self.state)),
             has_disk_alert=disk_alert is not None,

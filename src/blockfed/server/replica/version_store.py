@@ -72,6 +72,7 @@ class VersionStore:
         self.feature_level = 0  # of the cluster, once it is known
         self._stored_numbers: set[int] = set()  # the retained and voted versions that are whole
         self._layout = layout
+        self._frozen_digests = layout.schema.frozen_digests
         self._chunks = chunks
         self._records = records
         self._history = history
@@ -251,6 +252,7 @@ class VersionStore:
             now = get_monotonic_time()
             self._reservations = {d: end for d, end in self._reservations.items() if end > now}
             kept_digests = self._retained_digests.union(
+                self._frozen_digests,
                 self._reservations,
                 *self._protected_digests.values(),
                 *self._pinned_bases.values(),

@@ -215,7 +215,9 @@ def corrupt_chunks(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     number = experiment.get_acknowledged_number()
     experiment.wait_for_replicas()
     record = experiment.cluster.operator.get_record(number, RECOVERY_TIMEOUT_SECONDS)
-    digests, offset = sorted(record.chunk_digests), experiment.random.getrandbits(30)
+    schema = experiment.cluster.operator.fetch_schema(RECOVERY_TIMEOUT_SECONDS)
+    digests = sorted(record.chunk_digests | schema.frozen_digests)
+    offset = experiment.random.getrandbits(30)
     for node in nodes:
         for path in node.data_directory.glob(f"versions/{number:08d}-*"):
             disks.corrupt_file(path, offset)  # only the scrub finds this one

@@ -62,8 +62,10 @@ class Plan(Record):
         return self.replace(probe=probe, connection_limits=CONNECTION_LIMITS, has_reader=True)
 
     def combine_features(self) -> Self:
-        """Return this plan with overlapping updates, extensions and machines of two workers."""
-        probe = self.probe.replace(appended_blocks=("encoder.image", "encoder.rare"))
+        """Add overlapping updates, extensions, a frozen base and machines of two workers."""
+        probe = self.probe.replace(
+            appended_blocks=("encoder.image", "encoder.rare"), has_frozen_base=True
+        )
         return self.replace(
             probe=probe, has_overlapping_updates=True, worker_count=6, workers_per_machine=2
         )

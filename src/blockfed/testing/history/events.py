@@ -152,6 +152,7 @@ class BlockObservation(Record):
 
     revision: int
     digest: str  # of the tensor values, computed by the recorder
+    has_initial_constants: bool = True
     is_finite: bool = True
     patterns: bytes | None = None  # float32: the first repetition of each chunk's pattern
     spread: float = 0  # the largest difference between two repetitions in one chunk

@@ -34,6 +34,9 @@ BLOCK_MODALITIES = {
 }
 PRIVATE_BLOCK = "head.local"
 PRIVATE_MARKER = b"private-to-site!"  # four finite float32 values, the private tensor's content
+# Its dtype and size give it two chunks of 512 bytes and a shorter one.
+FROZEN_TENSOR = "trunk.base"
+FROZEN_VALUES = np.arange(600, dtype=np.float16)
 # Only continuous sites train this block. Its tensor has one element for each site and step.
 STEP_BLOCK = "encoder.steps"
 STEP_TENSOR = f"{STEP_BLOCK}.weight"
@@ -70,6 +73,7 @@ class Probe(Record):
     rare_site_count: int = 3
     rare_min_contributors: int | None = None  # None: all, so one absent site holds the block
     is_masked: bool = False
+    has_frozen_base: bool = False
     max_staleness: int = 3
     appended_blocks: tuple[str, ...] = ()  # version 0 lacks them, and each extension adds one
     # Every upload encoding represents the updates exactly. `download` is the run's least exact one.
@@ -127,6 +131,8 @@ class Probe(Record):
             "encodings": self.encodings.model_dump(),
             "modalities.rare": {"min_contributors": self.get_min_contributors("encoder.rare")},
         }
+        if self.has_frozen_base:
+            tables["model"] = {"constants": [FROZEN_TENSOR]}
         if self.is_masked:
             tables["secure_aggregation"] = MASKING_CONFIG.model_dump()
         if self.continuous_site_count:
@@ -156,11 +162,13 @@ class Probe(Record):
 
     def create_initial_tensors(self, extension_count: int = 0) -> Tensors:
         generator = np.random.default_rng(0)
-        tensors = {f"{PRIVATE_BLOCK}.weight": np.zeros(64, np.float32)}
+        tensors: Tensors = {f"{PRIVATE_BLOCK}.weight": np.zeros(64, np.float32)}
         for block in BLOCK_MODALITIES:
             patterns = generator.integers(-8, 9, (self.chunk_count + 1, self.pattern_size)) / 8
             if block not in self.appended_blocks[extension_count:]:
                 tensors |= self._expand_patterns(block, patterns)
+        if self.has_frozen_base:
+            tensors[FROZEN_TENSOR] = FROZEN_VALUES
         if self.continuous_site_count:
             for name in (STEP_TENSOR, UNHELD_TENSOR):
                 tensors[name] = np.zeros((self.continuous_site_count, MAX_STEP_COUNT), "f4")
@@ -213,6 +221,9 @@ class Probe(Record):
                 digest=compute_digest(values.data.cast("B"))[:16],
                 is_finite=bool(np.isfinite(values).all()),
             )
+            if self.has_frozen_base and FROZEN_TENSOR.startswith(f"{block}."):
+                is_intact = np.array_equal(tensors.get(FROZEN_TENSOR, ()), FROZEN_VALUES)
+                observation = observation.replace(has_initial_constants=is_intact)
             if include_patterns and observation.is_finite:
                 repeats = values.reshape(len(values), -1, self.pattern_size)
                 spread = float(np.ptp(repeats, axis=1).max())

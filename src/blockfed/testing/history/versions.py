@@ -37,6 +37,8 @@ def check_fetches(history: History) -> Iterator[Violation]:
                     f"{subject} has {name} at revision {block.revision} with digest {block.digest}"
                     f"; another fetch has revision {other.revision} with digest {other.digest}",
                 )
+            if not block.has_initial_constants:
+                yield Violation("P2", f"{subject} lacks the initial constants of {name}")
             if not block.is_finite:
                 yield Violation("P9", f"{subject} has a non-finite value in {name}")
         if fetch.actor != OPERATOR and fetch.number < highest_numbers[fetch.actor]:

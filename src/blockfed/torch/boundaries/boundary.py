@@ -40,6 +40,7 @@ class Boundary:
 
     def __init__(self, model: nn.Module, directory: Path | None = None) -> None:
         self.private_paths: Collection[str] = ()  # set it before a `record_state`
+        self.frozen_paths: Collection[str] = ()  # likewise; the frozen base is never sent
         self._model, self._directory = model, directory
         self._shared, self._private = _Record(), _Record()
         self._sharded_tensors: dict[str, Any] = {}
@@ -128,7 +129,8 @@ class Boundary:
                 if id(tensor) in known_ids or name in module._non_persistent_buffers_set:
                     continue
                 known_ids.add(id(tensor))
-                path = prefix + name
+                if (path := prefix + name) in self.frozen_paths:
+                    continue
                 if type(tensor) not in PLAIN_TYPES or path in self._sharded_tensors:
                     tensor = self._unwrap_tensor(path, tensor)
                 if tensor is not None:
@@ -207,6 +209,11 @@ def find_private_paths(binding: ModelBinding) -> list[str]:
     ids, model = set(map(id, binding.private_tensors.values())), binding.model
     tensors = (*model.named_parameters(), *model.named_buffers())
     return [path + suffix for path, x in tensors if id(x) in ids for suffix in ("", PRUNED_SUFFIX)]
+
+
+def find_frozen_base_paths(binding: ModelBinding) -> set[str]:
+    ids, model = set(map(id, binding.frozen_tensors.values())), binding.model
+    return {path for path, x in (*model.named_parameters(), *model.named_buffers()) if id(x) in ids}
 
 
 def _is_packed_buffer(buffer: Tensor) -> bool:

@@ -305,6 +305,7 @@ class ContinuousSite:
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
         with self._runner.modes.enter_load_modes(self._ranks):
+            self._runner.constants.verify_tensors(is_last=True)
             self._gather_counted_state()
             if not self.is_finished and self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
                 self._merge_version()
@@ -333,6 +334,8 @@ class ContinuousSite:
         # In `on_version`, the progress of the shared blocks is not in the module.
         is_whole = runner.boundary.restore_values(is_private_only=self._holds_whole_version)
         is_private = is_whole or runner.boundary.restore_values(is_private_only=True)
+        if self._holds_whole_version:  # an adapter that is merged there spoils no progress
+            runner.constants.log_changes_at_exit()
         is_consistent = self._holds_whole_version or self._is_consistent
         if not (is_consistent and termination.is_orderly(error)):
             drop_reason = f"the job ended with {error!r}"
@@ -392,6 +395,7 @@ class ContinuousSite:
     def _gather_counted_state(self) -> None:
         """Update the owner's module, and undo the training beyond a limit on every rank."""
         self._ranks.gather_state()
+        self._runner.constants.verify_tensors()
         self._runner.restore_limited_blocks()
 
     def _start_update(self) -> None:

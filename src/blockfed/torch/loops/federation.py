@@ -141,6 +141,7 @@ def _run_rounds(
             training_round._end_round()
             if training_round.is_finished:
                 break
+        runner.constants.verify_tensors(is_last=True)
         _load_version(runner, None)
 
 
@@ -286,6 +287,7 @@ class TrainingRound:
             with self._runner.modes.enter_load_modes(ranks):
                 ranks.gather_state()
                 ranks.run_on_owner(lambda: self._validate_submit(step_count))
+                self._runner.constants.verify_tensors()
                 self._runner.restore_limited_blocks()
                 self._held.restore_blocks()
                 self.declared_counts = ranks.run_and_broadcast(submit_update)

@@ -11,9 +11,10 @@ from torch import nn
 from blockfed.errors import ConfigurationError
 from blockfed.site.client import Client
 from blockfed.site.error_reports import job_errors
-from blockfed.torch.boundaries.boundary import Boundary, find_private_paths
+from blockfed.torch.boundaries.boundary import Boundary, find_frozen_base_paths, find_private_paths
 from blockfed.torch.boundaries.optimizer_modes import OptimizerModes
 from blockfed.torch.declarations.declaration import BlockSelector
+from blockfed.torch.loops.constant_guard import ConstantGuard
 from blockfed.torch.loops.limits import IterateCopies
 from blockfed.torch.loops.private_saver import PrivateSaver
 from blockfed.torch.loops.session import SiteSession
@@ -89,12 +90,20 @@ class RoundRunner(Generic[Progress]):
         def describe_module() -> tuple[list[str], list[str], dict[str, str]]:
             binding = self.progress.session.binding
             frozen_paths, private_paths = find_frozen_layers(binding), find_private_paths(binding)
-            return frozen_paths, private_paths, find_parameter_blocks(binding)
+            blocks = find_parameter_blocks(binding, with_frozen_base=True)  # it reads the inputs
+            return frozen_paths, private_paths, blocks
 
         ranks.wait_on_owner(open_session)
         frozen_paths, self.boundary.private_paths, blocks = ranks.run_on_owner(describe_module)
+        self.boundary.frozen_paths = ranks.run_on_owner(
+            lambda: find_frozen_base_paths(self.progress.session.binding)
+        )
         resources.enter_context(freeze_layers(self.model, frozen_paths))
-        self._private_saver = PrivateSaver(self.progress.session if ranks.is_owner else None, ranks)
+        session = self.progress.session if ranks.is_owner else None
+        self.constants = ConstantGuard(self.model, ranks, session)
+        resources.callback(delattr, self, "constants")
+        resources.callback(self.constants.log_changes_at_exit)
+        self._private_saver = PrivateSaver(session, ranks)
         resources.callback(delattr, self, "_private_saver")
         ranks.observe_inputs(blocks, lambda: self.progress.session.selector)
 
@@ -120,7 +129,7 @@ class RoundRunner(Generic[Progress]):
 
     def load_values(self, write_module: Callable[[], None]) -> None:
         """Give every rank what `write_module` writes on the owner. That is a boundary."""
-        self.ranks.run_and_broadcast(write_module)
+        self.constants.load_values(write_module)
         self.boundary.record_state()
 
     def finish_step(self) -> None:
@@ -135,6 +144,7 @@ class RoundRunner(Generic[Progress]):
             self.boundary.record_state()
 
     def copy_values(self) -> None:
+        self.constants.record_copy()
         try:
             if self.ranks.is_owner or self.ranks.host_copy:  # a replica's values are never sent
                 self.boundary.copy_values()
@@ -169,7 +179,8 @@ class RoundRunner(Generic[Progress]):
 
         If the shared blocks will be read, `load_modes` keeps the optimizers' modes until then.
         """
-        mode_error = None
+        if mode_error := self.constants.log_changes_at_exit(self.boundary.has_copy):
+            match = match._replace(is_whole=False)
         try:
             if load_modes and match.is_whole:
                 load_modes.enter_context(self.modes.enter_load_modes())

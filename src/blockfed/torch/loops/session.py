@@ -8,6 +8,7 @@ import sys
 from collections import ChainMap
 from collections.abc import Callable, Collection, Iterator, Mapping, MutableMapping
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any, SupportsFloat
 
 from safetensors import SafetensorError
@@ -35,6 +36,7 @@ from blockfed.torch.declarations.evidence import ReferenceReader
 from blockfed.torch.loops.progress import ProgressStore, SavedProgress
 from blockfed.torch.module.binding import Arrays, ModelBinding, ModelMismatchError
 from blockfed.torch.module.evaluation_state import enter_training_mode
+from blockfed.torch.module.frozen_base import load_frozen_base
 from blockfed.torch.module.last_binding import find_bound_tensors
 from blockfed.torch.module.lookup_tables import find_shared_tables
 from blockfed.torch.optim.optimizers import discover_optimizers
@@ -126,6 +128,7 @@ class SiteSession:
         self.frozen_blocks: frozenset[str] = frozenset()  # as of the last fetch
         self.expected_blocks: set[str] = set()  # observed even without their modalities
         self._changed_buffers: set[str] = set()
+        self.drifted_constants: Collection[str] | None = None  # None until the first load
         self.revert_check = RevertCheck(client.directory)
         discover_optimizers()
         build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
@@ -261,16 +264,20 @@ class SiteSession:
         version = client.wait_for_version(
             -1 if after is None else after,
             site_blocks_only=binding.has_site_blocks_only,
+            with_frozen_base=False,
             timeout=timeout,
         )
         self._update_frozen_blocks(client.get_frozen_blocks(timeout))
         if binding.shared_blocks <= version.block_revisions.keys():
             return version
         del version  # the site lost a modality during the fetch
-        return client.fetch_version(timeout=timeout)
+        return client.fetch_version(with_frozen_base=False, timeout=timeout)
 
     def load_version(self, version: Version, progress: MutableMapping[str, Tensor]) -> None:
         """Load `version` into the module, except for the tensors that `progress` replaces."""
+        read_tensor = partial(self.client.fetch_frozen_tensor, timeout=self.timeout)
+        load_frozen_base(self.binding, read_tensor, self.drifted_constants)
+        self.drifted_constants = ()
         with self.revert_check.record_load(self.observed_binding, version):
             self.binding.load_version(version.tensors, progress)
 
@@ -407,7 +414,7 @@ def build_update(
     update = Update(
         base, selection, step_count, convert_metrics(metrics), tables, dict(example_counts)
     )
-    if names := binding.quantized_tensors.keys():
+    if names := binding.quantized_tensors.keys() - binding.schema.frozen_base.keys():
         return replace(update, unchanged_arrays=UnchangedArrays(binding.schema, base, names))
     return update
 

@@ -9,7 +9,8 @@ from numpy.typing import NDArray
 from torch import nn
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.dtypes import TRAINABLE_DTYPES
+from blockfed.model.dtypes import FLOAT8_NAMES, TRAINABLE_DTYPES
+from blockfed.model.lookup_tables import METADATA_KEY
 from blockfed.model.schema import Schema, TensorKind, format_names, validate_tie
 from blockfed.site.updates.rounding import is_accumulated_rounding
 from blockfed.site.updates.tensor_names import match_names, normalize_name
@@ -23,7 +24,7 @@ from blockfed.torch.tensors.naming import (
     find_ties,
     get_state_tensors,
 )
-from blockfed.torch.tensors.quantized import validate_quantized_tensors
+from blockfed.torch.tensors.quantized import is_float8_tensor, validate_quantized_tensors
 
 TRAINED_KINDS = (TensorKind.PARAMETER, TensorKind.BUFFER)
 PRUNED_SUFFIX = "_orig"  # `torch.nn.utils.prune` appends it to the unmasked parameter's name
@@ -88,9 +89,16 @@ class ModelBinding:
         quantized = find_quantized_tensors(model)
         quantized_names = match_names(schema.tensors, quantized) if quantized else {}
         self.quantized_tensors = {key: quantized[name] for key, name in quantized_names.items()}
+        # The frozen base is in neither `block_tensors` nor `shared_tensors`, so no round reads it.
+        self.frozen_tensors = {n: x for n, x in self.tensors.items() if n in schema.frozen_base}
+        for name in self.quantized_tensors.keys() & schema.frozen_base.keys():
+            is_stored = schema.tensors[name].dtype in FLOAT8_NAMES
+            if is_stored and is_float8_tensor(self.quantized_tensors[name]):
+                self.frozen_tensors[name] = self.quantized_tensors.pop(name)
         self.block_tensors: dict[str, dict[str, torch.Tensor]] = defaultdict(dict)
         for name, tensor in self.tensors.items():
-            self.block_tensors[schema.tensors[name].block][name] = tensor
+            if name not in schema.frozen_base:
+                self.block_tensors[schema.tensors[name].block][name] = tensor
 
         self.absent_blocks = schema.list_absent_blocks({*self.tensors, *self.quantized_tensors})
         self.absent_blocks.update(absent_blocks)
@@ -115,10 +123,7 @@ class ModelBinding:
             for name in other_names:
                 is_same_view = self.tensors[name].stride() == self.tensors[first_name].stride()
                 if is_same_view and not torch.equal(sources[name], sources[first_name]):
-                    raise ConfigurationError(
-                        f"{first_name!r} and {name!r} are tied in the module, "
-                        "but have different values in the federation's model"
-                    )
+                    raise create_tie_error(first_name, name)
         validate_quantized_tensors(self.model, self.quantized_tensors, arrays)
         copy_tensors(sources, self.shared_tensors, self.model)
         recompute_buffers(self.model)
@@ -161,16 +166,18 @@ class ModelBinding:
 
     def _validate_tensors(self, unexpected_names: Collection[str]) -> None:
         required_blocks = self.permitted_blocks | self.block_tensors.keys()
+        is_from_module = METADATA_KEY in self.schema.file_metadata
         missing_names = [
             name
             for name, expected in self.schema.tensors.items()
             if expected.block in required_blocks and name not in self.tensors
-            if name not in self.quantized_tensors
+            if name not in self.quantized_tensors and name not in self.frozen_tensors
             # Older checkpoints hold constants, such as position_ids, that modules no longer save.
             if expected.kind is not TensorKind.CONSTANT
+            or (is_from_module and name in self.schema.frozen_base)
         ]
         conflicts = []
-        for name, tensor in self.shared_tensors.items():
+        for name, tensor in (self.shared_tensors | self.frozen_tensors).items():
             expected = self.schema.tensors[name]
             if tuple(tensor.shape) != expected.shape:
                 conflicts.append(f"{name} has shape {tuple(tensor.shape)}, not {expected.shape}")
@@ -178,6 +185,13 @@ class ModelBinding:
                 conflicts.append(f"{name} has dtype {tensor.dtype}, not {expected.dtype}")
         if missing_names or unexpected_names or conflicts:
             raise ModelMismatchError(missing_names, unexpected_names, conflicts)
+
+
+def create_tie_error(first_name: str, name: str) -> ConfigurationError:
+    return ConfigurationError(
+        f"{first_name!r} and {name!r} are tied in the module, "
+        "but have different values in the federation's model"
+    )
 
 
 def select_tensors(

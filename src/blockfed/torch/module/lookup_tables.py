@@ -39,11 +39,12 @@ def classify_tables(model: nn.Module, tensors: Mapping[str, torch.Tensor]) -> Lo
 def find_shared_tables(binding: ModelBinding) -> set[str]:
     """Return the shared tables of a site's module. Warns of unfrozen and unlisted ones."""
     schema, tables = binding.schema, classify_tables(binding.model, binding.shared_tensors)
-    listed_names = schema.lookup_tables.keys() & binding.shared_tensors.keys()  # as an output layer
+    tensors = binding.shared_tensors | binding.frozen_tensors
+    listed_names = schema.lookup_tables.keys() & tensors.keys()  # as an output layer
     constants = [
         x for x in tables.keys() | listed_names if schema.tensors[x].kind is TensorKind.CONSTANT
     ]
-    if names := [name for name in constants if binding.tensors[name].requires_grad]:
+    if names := [name for name in constants if tensors[name].requires_grad]:
         logger.warning(
             "lookup tables %s are constants: their changes are not sent, and each version restores "
             "them. Freeze them with requires_grad_(False)",

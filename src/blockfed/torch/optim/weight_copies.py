@@ -78,7 +78,8 @@ class TensorWriter:
     @torch.no_grad()
     def write_tensor(self, target: Tensor, source: Tensor) -> None:
         copies = self._copies[id(target)]
-        hooks = self._hooks[id(target)] if target.is_floating_point() else []
+        is_trainable = target.is_floating_point() and target.itemsize > 1  # not float8
+        hooks = self._hooks[id(target)] if is_trainable else []
         target, source = get_local_values(target), get_local_values(source)
         if hooks or any(copy.is_shifted for copy in copies):
             source = source.to(target)

@@ -14,6 +14,7 @@ from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
+from blockfed.site.updates.tensor_names import match_names
 from blockfed.torch.background import run_in_background
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.declarations.inputs import InputLog
@@ -29,6 +30,7 @@ from blockfed.torch.parallel.group_pool import (
 )
 from blockfed.torch.parallel.host_copy import HostCopy
 from blockfed.torch.tensors.naming import get_state_tensors, is_sharded_module
+from blockfed.torch.tensors.quantized import is_float8_tensor
 
 HEARTBEAT_SECONDS = 0.1
 LAST_WAIT_SECONDS = 60
@@ -55,6 +57,7 @@ class RankGroup:
         self._ranks = distributed.get_process_group_ranks(self._group) if self._group else []
         self.has_peers = bool(self._ranks)
         self.is_owner = not self._ranks or distributed.get_rank() == self._ranks[0]
+        self.skipped_names: set[str] = set()  # constants that `broadcast_state` omits
         self._model, self._has_long_waits = model, has_long_waits
         self._selector: BlockSelector | None = None  # on the owner
         self._input_log: InputLog | None = None  # on the other ranks; since the start of the loop
@@ -189,13 +192,17 @@ class RankGroup:
         if self.host_copy or self._group is None:
             return
         writer = TensorWriter(self.module)
-        tensors = list(get_state_tensors(self.module).values())
-        if paths is not None:
+        if paths is None:
+            state = get_state_tensors(self.module, with_float8=True)
+            skipped_ids = {id(state[x]) for x in match_names(self.skipped_names, state).values()}
+            tensors = [tensor for tensor in state.values() if id(tensor) not in skipped_ids]
+        else:
             named_tensors = (*self.module.named_parameters(), *self.module.named_buffers())
             tensors = [tensor for path, tensor in named_tensors if path in paths]
         for tensor in tensors:
             content = tensor.detach().clone(memory_format=torch.contiguous_format)
-            distributed.broadcast(content, self._ranks[0], self._group)
+            message = content.view(torch.uint8) if is_float8_tensor(content) else content
+            distributed.broadcast(message, self._ranks[0], self._group)
             writer.write_tensor(tensor, content)  # on the owner too, so that all copies stay equal
 
     def _publish_inputs(self) -> None:

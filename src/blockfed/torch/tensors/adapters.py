@@ -50,6 +50,22 @@ def build_adapter_metadata(
     return {ADAPTERS_KEY: AdapterIndex(modules=modules).model_dump_json()} if modules else {}
 
 
+def find_frozen_parameters(model: nn.Module) -> set[int]:
+    """Return the IDs of the untrained parameters of each PEFT model, apart from its adapters.
+
+    An inactive adapter, or one that was loaded for inference, may be trained at a site.
+    """
+    ids: set[int] = set()
+    adapter_ids: set[int] = set()
+    for module in model.modules():
+        if getattr(module, "peft_config", None):  # also after `inject_adapter_in_model`
+            ids.update(id(x) for x in module.parameters() if not x.requires_grad)
+        for name in (*getattr(module, "adapter_layer_names", ()), "prompt_encoder"):
+            if isinstance(layer := getattr(module, name, None), nn.Module):
+                adapter_ids.update(map(id, layer.parameters()))
+    return ids - adapter_ids
+
+
 def _find_prefix(state: Tensors, tensors: Tensors) -> str:
     """Return the prefix under which `tensors` has all of a submodule's `state`."""
     first_key = next(iter(state))

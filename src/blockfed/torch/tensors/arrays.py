@@ -7,14 +7,17 @@ import numpy as np
 import torch
 from numpy.typing import NDArray
 
-from blockfed.model.dtypes import NUMPY_NAMES, get_dtype, is_bfloat16
+from blockfed.model.dtypes import FLOAT8_NAMES, NUMPY_NAMES, get_dtype, is_bfloat16
 
 INTEGER_DTYPES = {1: torch.int8, 2: torch.int16, 4: torch.int32, 8: torch.int64}  # by item size
+FLOAT8_DTYPES = {getattr(torch, numpy_name): name for name, numpy_name in FLOAT8_NAMES.items()}
 
 
 def convert_to_tensor(array: NDArray[Any]) -> torch.Tensor:
     if is_bfloat16(array.dtype):
         return torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+    if (name := array.dtype.type.__name__) in FLOAT8_NAMES.values():
+        return torch.from_numpy(array.view(np.int8)).view(getattr(torch, name))
     return torch.from_numpy(array)
 
 
@@ -22,6 +25,8 @@ def convert_to_array(tensor: torch.Tensor) -> NDArray[Any]:
     tensor = tensor.detach().cpu()
     if tensor.dtype == torch.bfloat16:
         return tensor.view(torch.int16).numpy().view(get_dtype("BF16"))
+    if name := FLOAT8_DTYPES.get(tensor.dtype):
+        return tensor.view(torch.int8).numpy().view(get_dtype(name))
     return tensor.numpy()
 
 

@@ -11,10 +11,10 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import format_names, is_extra_state
 from blockfed.site.updates.tensor_names import COMPILED_COMPONENT, WRAPPER_COMPONENTS
-from blockfed.torch.tensors.quantized import is_quantized_tensor
+from blockfed.torch.tensors.quantized import is_float8_tensor, is_quantized_tensor
 
 
-def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
+def get_state_tensors(model: nn.Module, with_float8: bool = False) -> dict[str, torch.Tensor]:
     """Return the parameters and persistent buffers of `model` by their state dict names.
 
     Quantized tensors, their unregistered scales, and extra state are omitted.
@@ -27,7 +27,8 @@ def get_state_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
     tensors = {
         name: tensor
         for name, tensor in tensors.items()
-        if not is_quantized_tensor(tensor) and not is_extra_state(name)
+        if not is_quantized_tensor(tensor) or (with_float8 and is_float8_tensor(tensor))
+        if not is_extra_state(name)
         if id(tensor) in registered_ids or not name.startswith(layer_prefixes)
     }
     if partitioned_names := [name for name, value in tensors.items() if hasattr(value, "ds_id")]:
@@ -95,7 +96,8 @@ def get_unwrapped_tensors(model: nn.Module) -> dict[str, torch.Tensor]:
             )
         )
 
-    return {unwrap_name(name): tensor for name, tensor in get_state_tensors(model).items()}
+    tensors = get_state_tensors(model, with_float8=True)
+    return {unwrap_name(name): tensor for name, tensor in tensors.items()}
 
 
 def find_ties(tensors: Mapping[str, torch.Tensor]) -> list[list[str]]:

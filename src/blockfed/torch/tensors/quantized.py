@@ -14,7 +14,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.dtypes import get_dtype, is_quantized_dtype
 from blockfed.model.layout import Layout
 from blockfed.model.schema import Schema, format_names
-from blockfed.torch.tensors.arrays import convert_to_tensor
+from blockfed.torch.tensors.arrays import FLOAT8_DTYPES, convert_to_tensor
 
 MAX_QUANTIZATION_ERROR = 0.5  # relative; that of NF4 is about 0.1, and of unrelated weights 1.4
 
@@ -26,6 +26,11 @@ def is_quantized_tensor(tensor: Tensor) -> bool:
     is_wrapper = hasattr(tensor, "__tensor_flatten__") and not hasattr(tensor, "device_mesh")
     is_packed = hasattr(tensor, "quant_state") or hasattr(tensor, "SCB")
     return is_wrapper or is_packed or is_quantized_dtype(str(tensor.dtype))
+
+
+def is_float8_tensor(tensor: Tensor) -> bool:
+    """Recognize the quantized tensors that the frozen base can store."""
+    return tensor.dtype in FLOAT8_DTYPES and type(tensor.data) is Tensor
 
 
 def validate_quantized_tensors(

@@ -13,12 +13,24 @@ from blockfed.protocol.sites import (
     VersionOffer,
     VersionRequest,
 )
+from blockfed.protocol.versioning import check_protocol_version
 from blockfed.server.coordinator.context import LeaderContext
 
 POLLING_SITES_PER_SECOND = 200
+FROZEN_BASE_PROTOCOL_VERSION = 4
+
+
+def _check_frozen_base_support(context: LeaderContext, peer: Peer) -> None:
+    """An earlier release would derive another layout from the schema."""
+    if context.layout.schema.frozen_base:
+        description = f"this federation has a frozen base, and {peer.role} {peer.name}"
+        check_protocol_version(
+            description, peer.release, peer.protocol_version, FROZEN_BASE_PROTOCOL_VERSION
+        )
 
 
 async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfile:
+    _check_frozen_base_support(context, peer)
     await context.confirm_leadership()
     modalities = await _get_modalities(context, peer)
     return SiteProfile(
