@@ -30,6 +30,7 @@ def test_selection_meets_the_earliest_possible_deadline(seconds_to_deadline, exp
 def build_selector(status=STATUS):
     leader = mock.AsyncMock(poll_seconds=5, replicas=["a", "b"])
     leader.call.return_value = status
+    leader.regions.list_local_replica_names = tuple
     return PrecisionSelector(leader), leader
 
 

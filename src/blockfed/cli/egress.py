@@ -52,6 +52,8 @@ def _describe_line(line: LogLine) -> str:
     parts = [f"{record.time:%F %T} UTC, {'resumed ' * record.is_resumed}{record.kind}"]
     if declaration := record.declaration:
         parts[0] += f" {declaration.update_id} from version {declaration.base.number}"
+    if destination := record.destination:
+        parts[0] += f" of update {destination.update_id} to region {destination.region}"
     if evaluation := record.evaluation:
         parts[0] += f" of version {evaluation.version.number}"
     if message := declaration or evaluation:

@@ -23,7 +23,7 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_PROFILE, GET_VERSION, Routing, VersionOffer, VersionRequest
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, RELEASE
 from blockfed.transport.download import BaseReader, ChunkDownloader, Revision
-from blockfed.transport.leader import Backoff, LeaderClient
+from blockfed.transport.leader import CONNECTION_ERROR_CODES, Backoff, LeaderClient
 from blockfed.transport.threaded import wait_for_abandoned_transfers
 from blockfed.transport.transfers import (
     STALL_CHECK_SECONDS,
@@ -205,6 +205,8 @@ class VersionFetcher:
                 self.last_error = error
                 logger.info("download of version %d failed: %s", offer.version.number, error)
                 policy.record_failure(offer, error)
+                if error.code in CONNECTION_ERROR_CODES:
+                    await self._leader.regions.verify_region()
                 await backoff.sleep()
                 # Such a thread still writes to `sink`, and to the tensors that it will expose.
                 await wait_for_abandoned_transfers(self._leader.network)
@@ -286,6 +288,7 @@ class VersionFetcher:
         reply = await leader.call(GET_VERSION, request)
         leader.poll_seconds = reply.poll_seconds
         self._downloader.move_replicas(leader.replicas)
+        self._downloader.local_replica_names = leader.regions.list_local_replica_names()
         self._downloader.timeout = TRANSFER_TIMEOUT_SECONDS * leader.load_factor
         self._downloader.stream_count = choose_stream_count(leader.load_factor)
         if reply.attestation and reply.attestation.supersedes(leader.attestation):

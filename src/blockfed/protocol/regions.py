@@ -7,6 +7,7 @@ from pydantic import Field
 from blockfed.model.record import OMIT_IF_NONE, Name, Record
 from blockfed.protocol.rpc import Address, Call, Empty, Role
 
+REGION_FEATURE_LEVEL = 4
 MAX_REGION_COUNT = 16
 DEFAULT_GROUP_NAME = ""  # of the workers without a region
 

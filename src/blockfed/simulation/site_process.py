@@ -73,9 +73,12 @@ class SiteGroup:
     async def _run_sites(self, clock: DriverClock, starts: asyncio.Queue[RoundStart]) -> None:
         profile = await fetch_profile(self._connections[0].leader)
         # Like a real site before it trains, each one connects and learns the poll duration.
+        rankings: list[asyncio.Task[None]] = []
         for start_index in range(0, len(self._connections), CONNECT_BATCH_SIZE):
             batch = self._connections[start_index : start_index + CONNECT_BATCH_SIZE]
             await run_all(fetch_manifest(connection.leader, profile) for connection in batch)
+            rankings += (asyncio.create_task(c.leader.regions.rank_regions()) for c in batch)
+        await run_all(rankings)
         table = ValueTable(self._workload)
         sites = [
             SimulatedSite(plan, connection, profile, table, clock, self._add_result)

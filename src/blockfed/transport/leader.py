@@ -9,15 +9,34 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.persistence import PersistRequest
+from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.relay import RELAY
 from blockfed.protocol.rounds import RoundStatus
-from blockfed.protocol.rpc import Address, Call, Network, Reply, Request, Role, replace_addresses
-from blockfed.protocol.sites import POLL_SECONDS, RoutingReply, VersionOffer
+from blockfed.protocol.rpc import (
+    Address,
+    Call,
+    Empty,
+    Network,
+    Reply,
+    Request,
+    Role,
+    replace_addresses,
+)
+from blockfed.protocol.sites import (
+    POLL_SECONDS,
+    RoutingReply,
+    SiteProfile,
+    SubmitRequest,
+    VersionOffer,
+    VersionRequest,
+)
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
 from blockfed.transport.http.client import HttpNetwork, OutgoingRelayRequest
 from blockfed.transport.http.framing import decode_message
 from blockfed.transport.leader_watch import LeaderWatch
 from blockfed.transport.outage import OutageLog
+from blockfed.transport.regions import RegionSelector
 
 CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
 CALL_TIMEOUT_SECONDS = POLL_SECONDS * CALL_TIMEOUT_FACTOR
@@ -50,6 +69,7 @@ class LeaderClient:
         self.attestation: Attestation | None = None  # of the highest version that a site has seen
         self.on_announcement: Callable[[str], None] = lambda _: None  # gets its digest
         self.on_pause_state: Callable[[bool], None] = lambda _: None
+        self.regions = RegionSelector(network, lambda: self.call(GET_REGIONS, Empty()))
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
         self._outage_log = outage_log or OutageLog()
@@ -117,6 +137,7 @@ class LeaderClient:
         backoff = Backoff(max_seconds=self.load_factor)
         while True:
             for _ in self.replicas:
+                request = await self._add_region_choice(request)
                 request = await authorize(request) if authorize else request
                 address = self.presumed_leader
                 try:
@@ -132,6 +153,8 @@ class LeaderClient:
                 else:
                     self._errors.clear()
                     self._outage_log.record_success()
+                    if isinstance(reply, SiteProfile | VersionOffer):
+                        self.regions.record_reply(reply)
                     if isinstance(reply, RoutingReply):
                         self.on_pause_state(reply.is_paused)
                     elif isinstance(reply, RoundStatus):
@@ -140,6 +163,12 @@ class LeaderClient:
                         self.network.revoked_servers.credential_ids.update(reply.revoked_node_ids)
                     return reply
             await backoff.sleep()
+
+    async def _add_region_choice(self, request: Request) -> Request:
+        is_upload = isinstance(request, SubmitRequest | PersistRequest)
+        if is_upload or isinstance(request, VersionRequest):
+            return request.replace(regions=await self.regions.build_choice(is_upload=is_upload))
+        return request
 
     async def _call_replica(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float

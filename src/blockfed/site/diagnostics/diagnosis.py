@@ -20,6 +20,7 @@ from blockfed.protocol import membership
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.membership import RoundRequirements
+from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.rpc import Address, Empty, Frame
 from blockfed.site.diagnostics.directory_check import check_site_directory
 from blockfed.site.diagnostics.tls_diagnostics import (
@@ -32,6 +33,7 @@ from blockfed.site.privacy.masking import UpdateMask, fetch_masking_parameters
 from blockfed.site.privacy.policy import PolicyError, read_policy
 from blockfed.transport.connections.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
+from blockfed.transport.regions import RegionSelector
 from blockfed.transport.sockets import TcpStatistics
 from blockfed.transport.tls import CREDENTIAL_FILE_NAME
 
@@ -204,6 +206,10 @@ class Diagnosis:
         with self._record_failure("masking"):
             upload_bytes = requirements.upload_bytes + await self._check_masking(leader)
             requirements = requirements.replace(upload_bytes=upload_bytes)
+        with self._record_failure("regions"):
+            await self._check_regions(leader.regions)
+        local_names = leader.regions.list_local_replica_names()
+        replicas = sorted(replicas, key=lambda address: address.node not in local_names)
         with self._record_failure("link"):
             seconds = select_probe_seconds(self._network.pool.path.scale_handshake_seconds(0.5))
             upload_rate = await _measure_rate(partial(self._send_probe, replicas[0]), seconds)
@@ -233,6 +239,26 @@ class Diagnosis:
         layout, wide_chunks = profile.layout, parameters.wide_chunks if parameters else ""
         chunks = layout.get_trainable_chunks(layout.get_permitted_blocks(profile.modalities))
         return sum(chunk.size for chunk in chunks if contains_chunk(wide_chunks, chunk.index))
+
+    async def _check_regions(self, selector: RegionSelector) -> None:
+        """Follows `_check_masking`, whose request for the profile tells `selector` the regions."""
+        if any(finding.subject == "policy" for finding in self._findings):
+            return
+        await selector.rank_regions()
+        choice = RegionChoice(allowed=read_policy(self._directory).allowed_regions)
+        if not selector.regions and choice.allowed is None:
+            return
+        names, seconds = selector.list_preferred_names(), selector.round_trip_seconds
+        parts = [f"{name} {seconds[name] * 1e3:,.0f} ms" for name in names]
+        parts += [f"{name} unreachable" for name in selector.regions if name not in names]
+        result = ", ".join(parts) or "the federation has none"
+        if home_name := next(filter(choice.allows_region, names), None):
+            self._add_finding("regions", f"{result}; uploads go to {home_name}")
+        else:
+            remedy = (
+                "Check allowed_regions in policy.toml and the firewall; else tell the operator."
+            )
+            self._add_finding("regions", f"{result}; no allowed region is reachable", remedy)
 
     async def _send_probe(self, address: Address, deadline: float) -> int:
         payload, frame_count = memoryview(bytes(membership.PROBE_FRAME_BYTES)), 0

@@ -32,14 +32,20 @@ class EgressLogError(BlockfedError):
     """The egress log cannot be written, or its hash chain is broken."""
 
 
+class Destination(Record):
+    update_id: str
+    region: str
+
+
 class EgressRecord(Record):
     time: datetime = Field(default_factory=lambda: datetime.now(UTC))
-    kind: Literal["update", "evaluation", "fault", "error"]
+    kind: Literal["update", "upload", "evaluation", "fault", "error"]
     policy_digest: Digest  # the SHA-256 of `policy.toml`
     is_resumed: Annotated[bool, OMIT_IF_EMPTY] = False  # from an earlier process's outbox
     declaration: Annotated[Declaration | None, OMIT_IF_NONE] = None
     payload_bytes: int = 0
     payload_digest: Annotated[Digest | None, OMIT_IF_NONE] = None
+    destination: Annotated[Destination | None, OMIT_IF_NONE] = None  # of an upload to a region
     evaluation: Annotated[EvaluationRequest | None, OMIT_IF_NONE] = None
     fault: Annotated[Refusal | None, OMIT_IF_NONE] = None
     error_class: Annotated[str | None, OMIT_IF_NONE] = None

@@ -26,6 +26,7 @@ from blockfed.model.record import (
 )
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.masks import Envelope
+from blockfed.protocol.regions import RegionNames
 from blockfed.protocol.sites import Declaration
 from blockfed.site.privacy.budget_accountant import PrivacyBudget
 from blockfed.site.updates.rounding import round_base
@@ -86,6 +87,9 @@ allowed_lookup_tables = []
 # If true, uploads are not compressed, so their size does not tell how many values changed.
 # fixed_upload_size = true
 
+# The regions whose workers may receive this site's updates. The default is all.
+# allowed_regions = ["eu"]
+
 # Only updates from DP-SGD are sent, up to this total budget, and no metrics. Keep the table last.
 # [differential_privacy]
 # epsilon = 8
@@ -116,6 +120,7 @@ class SitePolicy(Record):
     # Conceals from the network how many values changed. It is off because frozen tensors are then
     # uploaded whole; turn it on behind an untrusted proxy. See journal/lookup-tables.md.
     fixed_upload_size: StrictBool = False
+    allowed_regions: Annotated[RegionNames, Field(min_length=1)] | None = None  # None: all
     mask_service_key: Digest | None = None  # if set, only masked updates are sent
     min_contributors: PositiveCount = 3  # to a sum that includes a masked update of this site
     # Stops the servers from weighting a masked sum so that one site remains.

@@ -27,6 +27,7 @@ from blockfed.protocol.sites import (
     Refusal,
     SubmitRequest,
     Telemetry,
+    UploadPlan,
 )
 from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.pinned_profile import SchemaChangeError
@@ -36,7 +37,7 @@ from blockfed.site.privacy.masked_update_ids import (
     release_update_id,
     replace_update_id,
 )
-from blockfed.site.privacy.policy import PolicyError
+from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError
 from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.submission.outbox import (
     CorruptOutboxError,
@@ -123,6 +124,7 @@ class UpdateDelivery:
         self._leader = leader
         self._outbox = outbox
         self._egress = egress
+        leader.regions.get_allowed_names = egress.read_allowed_regions
         self._selector = selector
         self._get_profile = get_profile
         self._refresh_profile = refresh_profile
@@ -199,9 +201,20 @@ class UpdateDelivery:
             await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
         return update.declaration.update_id == update_id or await self._persist_update(update)
 
-    async def _authorize_update(self, update: PendingUpdate) -> Profile:
+    async def _authorize_update(
+        self, update: PendingUpdate, plan: UploadPlan | None = None
+    ) -> Profile:
         profile, entry = await self._get_profile(), update.entry
         await asyncio.to_thread(self._egress.authorize_update, profile, entry, update.is_resumed)
+        names, regions = self._egress.allowed_regions, self._leader.regions
+        if names is not None and not await regions.has_any_region(names):
+            raise ConfigurationError(
+                f"the federation has none of the allowed_regions {format_names(names)}; "
+                f"it has {format_names(regions.regions) or 'no regions'}. The update stays in the "
+                f"outbox until that or {self._directory / POLICY_FILE_NAME} changes"
+            )
+        if plan and (plan.region or names is not None):
+            await asyncio.to_thread(self._egress.authorize_region, entry, plan.region)
         return profile
 
     async def _send_update(

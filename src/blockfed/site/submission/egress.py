@@ -1,5 +1,6 @@
 """The enforcement point: every update, evaluation and fault report is checked and logged here."""
 
+import contextlib
 import hashlib
 import json
 import threading
@@ -14,7 +15,7 @@ from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.sites import Declaration, Refusal, Telemetry
 from blockfed.site.pinned_profile import pin_profile
 from blockfed.site.privacy.budget import BudgetLedger
-from blockfed.site.privacy.egress_log import EgressRecord, append_record
+from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record
 from blockfed.site.privacy.policy import PolicyError, PolicyFile
 from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
 
@@ -26,9 +27,11 @@ class EgressGuard:
     """
 
     def __init__(self, site_directory: Path) -> None:
+        self.allowed_regions: tuple[str, ...] | None = None  # as last read
         self._directory = site_directory
         self._pinned_profile: Profile | None = None
         self._logged_entries: weakref.WeakSet[OutboxEntry] = weakref.WeakSet()
+        self._logged_regions = weakref.WeakKeyDictionary[OutboxEntry, set[str]]()
         self._log_lock = threading.Lock()  # an upload and a persistence may authorize one entry
 
     def check_profile(self, profile: Profile) -> None:
@@ -57,6 +60,7 @@ class EgressGuard:
         self.check_profile(profile)
         policy_file = self.check_update(entry.record, is_resumed or entry in self._logged_entries)
         policy_file.check_envelope(entry.declaration.envelope)
+        self.allowed_regions = policy_file.policy.allowed_regions
         with self._log_lock:
             if entry in self._logged_entries:
                 return
@@ -70,6 +74,26 @@ class EgressGuard:
                 payload_digest=compute_payload_digest(entry.record.checksums),
             )
             self._logged_entries.add(entry)
+
+    def authorize_region(self, entry: OutboxEntry, region: str | None) -> None:
+        """Call this before `entry` goes to the workers of `region`. Each region is logged once."""
+        policy_file = PolicyFile(self._directory)
+        if (names := policy_file.policy.allowed_regions) is not None and region not in names:
+            # Not a PolicyError, because the next plan may name an allowed region.
+            raise ConfigurationError(
+                f"the servers offered workers with {region=}, which is not among the "
+                f"allowed_regions of {policy_file.path}; nothing was sent to them"
+            )
+        with self._log_lock:
+            if region and region not in (logged := self._logged_regions.setdefault(entry, set())):
+                destination = Destination(update_id=entry.declaration.update_id, region=region)
+                self._append_record(policy_file, kind="upload", destination=destination)
+                logged.add(region)
+
+    def read_allowed_regions(self) -> tuple[str, ...] | None:
+        with contextlib.suppress(ConfigurationError):  # it is raised before any chunk is sent
+            self.allowed_regions = PolicyFile(self._directory).policy.allowed_regions
+        return self.allowed_regions
 
     def authorize_fault(self, declaration: Declaration, fault: Refusal) -> None:
         policy_file = PolicyFile(self._directory)

@@ -40,12 +40,12 @@ class UpdatePersister:
     def __init__(
         self,
         leader: LeaderClient,
-        get_profile: Callable[[], Awaitable[Profile]],
+        authorize_update: Callable[[UploadPlan | None], Awaitable[Profile]],
         entry: OutboxEntry,
         accepted: asyncio.Event,
     ) -> None:
         self._leader = leader
-        self._get_profile = get_profile
+        self._authorize_update = authorize_update
         self._entry = entry
         self._accepted = accepted
         self._synced_indexes: dict[SequenceId, set[int]] = defaultdict(set)  # by persisted ID
@@ -91,7 +91,7 @@ class UpdatePersister:
                 raise TimeoutError(f"no progress for {timeout:.0f} s: {cause}")
 
     async def _send_update(self) -> None:
-        profile = await self._get_profile()
+        profile = await self._authorize_update(None)
         declaration = self._entry.declaration
         if not self._entry.matches_layout(profile.layout):
             await asyncio.Event().wait()  # for the sender's outcome, or the outage's timeout
@@ -121,11 +121,13 @@ class UpdatePersister:
 
     async def _authorize_request(self, request: PersistRequest) -> PersistRequest:
         if not self._accepted.is_set():  # the policy may have changed during an outage
-            await self._get_profile()
+            await self._authorize_update(None)
         return request
 
     async def _send_missing_chunks(self, plan: UploadPlan, chunks: list[Chunk]) -> bool:
         self._progress_count += self._accepted.is_set()  # the cluster can still commit the update
+        if plan.region or self._leader.regions.get_allowed_names() is not None:
+            await self._authorize_update(plan)
         synced_indexes = self._synced_indexes[plan.grant.upload_id]
 
         async def generate_frames(batch: list[Chunk]) -> AsyncIterator[Frame]:
@@ -153,6 +155,8 @@ class UpdatePersister:
         groups = group_by_owner(plan, (c for c in chunks if c.index not in synced_indexes))
         errors = await run_transfers(self._leader.network, groups, send_batch, streams_per_worker=1)
         self._record_unreachable_workers(plan, errors)
+        if list_unreachable_workers(errors):
+            await self._leader.regions.verify_region(plan.region)
         if errors and not self._has_warned:
             logger.warning(
                 "waiting until the update is persisted or final; %s: %s", *errors.popitem()

@@ -83,7 +83,7 @@ class UpdateSender:
         before_completion: Callable[[], Awaitable[None]] | None = None,
         checksums: Mapping[int, int] | None = None,  # by chunk index, if `source` verifies them
         # It runs until the declaration has arrived and before each upload, and may raise.
-        authorize_update: Callable[[], Awaitable[object]] | None = None,
+        authorize_update: Callable[[UploadPlan | None], Awaitable[object]] | None = None,
         build_telemetry: Callable[[], Telemetry | None] = lambda: None,
         is_rate_allowed: Callable[[], bool] = lambda: True,
         list_dropped_updates: Callable[[], list[str]] = list,
@@ -166,13 +166,15 @@ class UpdateSender:
                 return
             if status.plan:
                 if self._authorize_update:
-                    await self._authorize_update()
+                    await self._authorize_update(status.plan)
                 open_streams: OpenStreams = {}
                 with short_switch_interval:
                     completion = await run_until_first(
                         self._upload_chunks(status.plan, open_streams, unreachable_workers),
                         self._wait_until_obsolete(status.plan, open_streams, unreachable_workers),
                     )
+                if unreachable_workers:
+                    await self._leader.regions.verify_region(status.plan.region)
                 if completion is None:
                     await backoff.sleep()
                 elif self._before_completion:
@@ -185,7 +187,7 @@ class UpdateSender:
         if get_monotonic_time() > created_at + MAX_REPORT_SECONDS:
             request = request.replace(unreachable_workers=())
         if self._authorize_update and not self._is_declared:
-            await self._authorize_update()
+            await self._authorize_update(None)
         return request if self._is_rate_allowed() else request.replace(upload_bytes_per_second=None)
 
     async def _upload_chunks(

@@ -93,7 +93,10 @@ class PrecisionSelector:
             return is_accurate or select_for_sample(sample) is most_exact
 
         replicas = self._leader.replicas  # the shared generator may be the training loop's
-        for address in random.Random().sample(replicas, len(replicas)):
+        addresses = random.Random().sample(replicas, len(replicas))
+        if local_names := self._leader.regions.list_local_replica_names():
+            addresses.sort(key=lambda address: address.node not in local_names)
+        for address in addresses:
             with contextlib.suppress(RequestError):
                 await self._refine_sample(address, is_sufficient)
                 break
