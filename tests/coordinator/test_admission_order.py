@@ -5,6 +5,7 @@ import pytest
 
 from blockfed.model.codec import Encoding
 from blockfed.model.manifest import VersionId
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.sites import Declaration, UpdateState
 from blockfed.server.coordinator.rules.lifecycle import UpdateTable
 from blockfed.server.coordinator.rules.uploads import CompactedUploads, PendingUpload
@@ -193,7 +194,7 @@ def test_later_round_leaves_the_disks_to_an_upload_that_exceeds_the_memory(
 @pytest.mark.parametrize("seed", range(5))
 def test_running_totals_select_the_same_uploads_as_new_accounts(seed):
     generator, table, admission = random.Random(seed), UpdateTable(), build_admission(4.5, 4.5)
-    queue, grant_count = table.uploads, 0
+    queue, grant_count = table.queues[DEFAULT_GROUP_NAME], 0
     for index in range(200):
         site = str(generator.randrange(20))
         upload = queue.by_site.get(site)

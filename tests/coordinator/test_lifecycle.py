@@ -9,6 +9,7 @@ import pytest
 
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.sites import Declaration, SequenceId
 from blockfed.server.coordinator.records import BatchRecord, ClusterState, PersistedUpdate
 from blockfed.server.coordinator.rules.acceptances import Acceptance
@@ -114,13 +115,18 @@ def test_acceptance_ends_the_upload_and_the_commit_leaves_no_entry():
     table.start_upload(upload)
     table.grant_upload(upload, mock.Mock(upload_id=SequenceId(1, 1)), now=0)
     table.complete_upload(upload, mock.Mock(), now=0)
-    assert table.uploads.list_complete_uploads() == [upload]
+    assert table.queues[DEFAULT_GROUP_NAME].list_complete_uploads() == [upload]
 
     table.accept_update(create_acceptance())
     assert table.get_update("a", "x").state is State.ACCEPTED
     table.apply_round_event(Event.COMMIT)
 
-    assert table.uploads.by_site == table.uploads.by_upload_id == table._by_site["a"] == {}
+    assert (
+        table.queues[DEFAULT_GROUP_NAME].by_site
+        == table.queues[DEFAULT_GROUP_NAME].by_upload_id
+        == table._by_site["a"]
+        == {}
+    )
 
 
 @pytest.mark.parametrize(

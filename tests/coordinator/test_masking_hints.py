@@ -19,7 +19,7 @@ class Leader:
         self.state_store = SimpleNamespace(
             round=SimpleNamespace(number=1, layout=LAYOUT, parent=SimpleNamespace(ledger=Ledger())),
             state=SimpleNamespace(feature_level=3),
-            placement=None,
+            list_placed_workers=list,
             site_counts=Counter(trunk=5, rare=2, head=5),
         )
         self.hints = MaskingHints(self.state_store)
@@ -37,7 +37,7 @@ class Leader:
 def test_selection_counts_the_memory_that_no_chunk_fits(memory_bytes, spare_bytes, is_wholly_wide):
     leader, disk_bytes = Leader(), 2 * LAYOUT.size + spare_bytes - memory_bytes
     worker = SimpleNamespace(memory_bytes=memory_bytes, disk_bytes=disk_bytes)
-    leader.state_store.placement = SimpleNamespace(workers=[worker])
+    leader.state_store.list_placed_workers = lambda: [worker]
 
     assert (len(leader.fetch_wide_chunks()) == len(LAYOUT.chunks)) == is_wholly_wide
 

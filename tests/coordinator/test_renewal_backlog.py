@@ -29,7 +29,7 @@ class SlowLeadership(CheckedLeadership):
 class Renewals:
     def __init__(self):
         self.state_store = create_state_store(SlowLeadership())
-        self._context = mock.AsyncMock(state_store=self.state_store, group=mock.Mock())
+        self._context = mock.AsyncMock(state_store=self.state_store, request_reconcile=mock.Mock())
         self._authority = mock.Mock(generation=0, sign_replacement=lambda *_: b"certificate")
         key = ec.generate_private_key(ec.SECP256R1()).public_key()
         pem = key.public_bytes(

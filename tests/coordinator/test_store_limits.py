@@ -17,6 +17,7 @@ from blockfed.protocol.announcements import Announcement, Authorities
 from blockfed.protocol.errors import RefusalReason, RequestError
 from blockfed.protocol.masks import Envelope, EnvelopeHeader, MaskedSection
 from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, build_refusal
 from blockfed.protocol.workers import WorkerInfo
@@ -206,7 +207,7 @@ def test_placement_of_the_most_chunks_on_2000_workers_fits_one_transaction():
 
     asyncio.run(state_store.save_placement(placement))
 
-    assert state_store.placement == placement
+    assert state_store.placements[DEFAULT_GROUP_NAME] == placement
 
 
 def test_init_refuses_too_many_chunks(tmp_path):

@@ -47,8 +47,8 @@ def _return_constant(value):
     return lambda *_, **__: value
 
 
-async def _ignore_lost_accumulators(original, context):
-    return await original(context) or {}
+async def _ignore_lost_accumulators(original, context, group):
+    return await original(context, group) or {}
 
 
 def _read_missing_as_zero(original, accumulators, chunk, batch_id):

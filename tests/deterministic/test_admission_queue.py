@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.server.coordinator.workers.admission import Admission
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_operator_commands import run_until_checked
@@ -89,7 +90,7 @@ def test_older_base_does_not_precede_a_longer_transfer_of_the_same_round(monkeyp
         queue.stop_admission()
         await queue.wait_for_sites(simulation, 1)
         sites[0].node.crash()
-        uploads = get_context(simulation).uploads
+        uploads = get_context(simulation).updates.queues[DEFAULT_GROUP_NAME]
         await simulation.wait_until(lambda: not uploads.by_site, "the upload expires")
         await close_round(simulation, number)
 

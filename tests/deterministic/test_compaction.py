@@ -6,6 +6,7 @@ import contextlib
 from blockfed.protocol import control
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.workers import COMPACT
 from blockfed.server.coordinator.rules import uploads
 from blockfed.server.coordinator.workers.pool import WorkerPool
@@ -31,7 +32,9 @@ async def wait_until_accepted(simulation, site_count=SITE_COUNT):
 async def wait_until_compacted(simulation):
     def is_compacted():
         context = get_context(simulation)
-        complete = context.uploads.list_complete_uploads() if context else []
+        complete = (
+            context.updates.queues[DEFAULT_GROUP_NAME].list_complete_uploads() if context else []
+        )
         return sum(upload.summed_fraction == 1 for upload in complete) == SITE_COUNT
 
     await simulation.wait_until(is_compacted, "every upload is compacted")
@@ -82,7 +85,8 @@ async def destroy_worker(simulation):
     lost_chunks = [(u.grant.site, index) for u in staged_uploads for index in u.chunks]
     node.crash()
     await simulation.wait_until(
-        lambda: node.address not in context.group.routing.addresses, "the chunks are reassigned"
+        lambda: node.address not in context.groups[DEFAULT_GROUP_NAME].routing.addresses,
+        "the chunks are reassigned",
     )
     return lost_chunks
 
@@ -141,7 +145,7 @@ def test_failed_compaction_is_repeated(monkeypatch):
 
     async def scenario(simulation):
         async with delay_batch_of_group(simulation, monkeypatch):
-            (group,) = get_context(simulation).uploads.list_groups()
+            (group,) = get_context(simulation).updates.queues[DEFAULT_GROUP_NAME].list_groups()
             assert [command.group_id for command in failed_commands] == [group.id]
             assert not any(n.service.staging.memory_bytes for n in simulation.cluster.workers)
         await resume_federation(simulation)

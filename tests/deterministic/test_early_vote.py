@@ -9,7 +9,7 @@ from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.coordinator.rounds import prefetch as early_vote
 from blockfed.server.coordinator.rules.schedule import Schedule
-from blockfed.server.coordinator.rules.uploads import PendingUpload, UploadQueue
+from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.workload import load_workload
 from tests.deterministic.schedule import run_schedule
@@ -42,7 +42,8 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
     layout = build_layout(load_workload("tuvara"))
     rare = max(layout.blocks, key=lambda name: len(layout.blocks[name].chunks))
     open_round = SimpleNamespace(
-        last_batch_ids={rare: first, "fusion": first}, contributor_counts={rare: 13, "fusion": 13}
+        last_batch_ids={"": {rare: first, "fusion": first}},
+        contributor_counts={rare: 13, "fusion": 13},
     )
     state_store = SimpleNamespace(
         round=open_round,
@@ -55,23 +56,24 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
             aggregation=SimpleNamespace(can_finalize_early=True),
             state_store=state_store,
             schedule=Schedule(0, 600, 600),
-            uploads=(uploads := UploadQueue()),
+            updates=SimpleNamespace(uploads_by_site=(uploads := {})),
+            list_assignments=list,
         )
     )
     assert voter.select_last_batch_ids(now=100) == {}
 
-    open_round.last_batch_ids = {rare: second, "fusion": second}
+    open_round.last_batch_ids[""] = {rare: second, "fusion": second}
     open_round.contributor_counts = {rare: 14, "fusion": 14}
 
     assert voter.select_last_batch_ids(now=100) == {rare: second}
-    assert voter.select_last_batch_ids(now=590) == open_round.last_batch_ids
+    assert voter.select_last_batch_ids(now=590) == open_round.last_batch_ids[""]
 
     # An upload without a grant defers only its own blocks, and only while others are left.
     declaration = SimpleNamespace(example_counts={"fusion": 1})
-    uploads.by_site["waiting"] = PendingUpload("waiting", declaration, active_at=590)
+    uploads["waiting"] = PendingUpload("waiting", declaration, active_at=590)
     assert voter.select_last_batch_ids(now=590) == {rare: second}
     declaration.example_counts[rare] = 1
-    assert voter.select_last_batch_ids(now=590) == open_round.last_batch_ids
+    assert voter.select_last_batch_ids(now=590) == open_round.last_batch_ids[""]
 
 
 def test_final_vote_repairs_chunks_that_were_corrupted_after_an_early_vote(monkeypatch):

@@ -6,6 +6,7 @@ import pytest
 
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Role
 from blockfed.server.metadata.leadership import LEADER_KEY
 from tests.deterministic import workload
@@ -86,7 +87,7 @@ def test_new_leader_offers_the_workers_before_its_first_assignment():
 
         offer = await simulation.node.network.call(leader.address, sites.GET_VERSION, request, 2)
 
-        assert leader.service.coordinator.context.group.assignment is None
+        assert leader.service.coordinator.context.groups[DEFAULT_GROUP_NAME].assignment is None
         assert set(offer.routing.addresses) == {node.address for node in simulation.cluster.workers}
 
     run_scenario(scenario)

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from blockfed.protocol import operators, workers
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import POLL_SECONDS, STAGE_CHUNKS, SubmitRequest, UpdateState
 from blockfed.server.coordinator.api import persistence
@@ -97,7 +98,9 @@ def test_machine_that_reaches_no_other_worker_is_suspended_without_a_void(
 
         await asyncio.sleep(200)
 
-        machines = {worker.machine for worker in context.state_store.placement.workers}
+        machines = {
+            worker.machine for worker in context.state_store.placements[DEFAULT_GROUP_NAME].workers
+        }
         assert machines >= {f"machine-{index}" for index in range(4)}
         assert await list_counted_sites(simulation, number + 1) == SITES
         assert simulation.auditor.void_count == void_count
@@ -136,7 +139,9 @@ def test_site_that_alone_cannot_reach_a_worker_is_counted_and_persists(is_masked
         state_store = get_context(simulation).state_store
         await simulation.wait_until(lambda: state_store.round.updates.keys() == SITES, "all count")
 
-        assert len(state_store.placement.workers) == len(simulation.cluster.workers)
+        assert len(state_store.placements[DEFAULT_GROUP_NAME].workers) == len(
+            simulation.cluster.workers
+        )
         await asyncio.sleep(2 * POLL_SECONDS)  # every site learns of its acceptance
         await assert_sites_persist(simulation)
         simulation.cluster.fabric.blocked_until.clear()
@@ -185,20 +190,24 @@ def test_stall_check_returns_the_routing_that_avoids_an_unreachable_worker():
     async def scenario(simulation):
         await simulation.wait_for_progress()
         context = get_context(simulation)
-        await simulation.wait_until(lambda: context.uploads.by_upload_id, "a site has a grant")
-        grant = next(iter(context.uploads.by_upload_id.values())).grant
+        await simulation.wait_until(
+            lambda: context.updates.queues[DEFAULT_GROUP_NAME].by_upload_id, "a site has a grant"
+        )
+        grant = next(iter(context.updates.queues[DEFAULT_GROUP_NAME].by_upload_id.values())).grant
         upload = PendingUpload(grant.site, grant.declaration, active_at=0, grant=grant)
         stall_check = SubmitRequest(declaration=grant.declaration)
         retry = stall_check.replace(wait_while=(UpdateState.WAITING,))
-        report = retry.replace(unreachable_workers=context.group.routing.addresses[:1])
+        report = retry.replace(
+            unreachable_workers=context.groups[DEFAULT_GROUP_NAME].routing.addresses[:1]
+        )
 
         routings = [
             _advance_upload(context, upload, request).plan.routing
             for request in (report, stall_check, retry, stall_check)
         ]
 
-        assert routings[0] == routings[1] != context.group.routing
-        assert routings[2] == routings[3] == context.group.routing
+        assert routings[0] == routings[1] != context.groups[DEFAULT_GROUP_NAME].routing
+        assert routings[2] == routings[3] == context.groups[DEFAULT_GROUP_NAME].routing
 
     run_until_checked(scenario)
 
@@ -227,7 +236,10 @@ def test_leader_that_reaches_no_copy_of_a_persisted_chunk_is_replaced():
     async def scenario(simulation):
         number, nodes = await accept_all_sites(simulation), simulation.cluster
         await exit_sites(simulation)
-        leader, placement = nodes.find_leader(), get_context(simulation).state_store.placement
+        leader, placement = (
+            nodes.find_leader(),
+            get_context(simulation).state_store.placements[DEFAULT_GROUP_NAME],
+        )
         holders = (placement.workers[0], placement.select_mirror(0))
         block_links(simulation, leader, [nodes.fabric.nodes[w.machine] for w in holders])
         await asyncio.sleep(30)
@@ -284,7 +296,10 @@ async def assert_sites_persist(simulation):
 def test_sites_persist_although_an_owner_cannot_reach_its_mirror():
     async def scenario(simulation):
         await accept_all_sites(simulation)
-        placement, nodes = get_context(simulation).state_store.placement, simulation.cluster.workers
+        placement, nodes = (
+            get_context(simulation).state_store.placements[DEFAULT_GROUP_NAME],
+            simulation.cluster.workers,
+        )
         block_links(
             simulation,
             nodes[0],
@@ -392,11 +407,14 @@ def test_single_persisted_copy_gets_a_second_one_when_a_machine_returns():
 def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
     async def scenario(simulation):
         number, context = await accept_all_sites(simulation), get_context(simulation)
-        suspended, serving = context.state_store.placement.workers
-        member = context.group.pool.members[suspended.worker_id]
-        context.group.pool._suspend_members([member], "a crash loop", min_seconds=600)
+        suspended, serving = context.state_store.placements[DEFAULT_GROUP_NAME].workers
+        member = context.groups[DEFAULT_GROUP_NAME].pool.members[suspended.worker_id]
+        context.groups[DEFAULT_GROUP_NAME].pool._suspend_members(
+            [member], "a crash loop", min_seconds=600
+        )
         await simulation.wait_until(
-            lambda: context.group.assignment.placement.workers == (serving,), "one machine serves"
+            lambda: context.groups[DEFAULT_GROUP_NAME].assignment.placement.workers == (serving,),
+            "one machine serves",
         )
         await exit_sites(simulation)
 
@@ -472,9 +490,11 @@ def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
         block_links(simulation, nodes[0], nodes[1:])
         await simulation.wait_for_progress()
         await accept_all_sites(simulation)
-        (serving,) = context.state_store.placement.workers
-        (suspended_id,) = context.group.pool.members.keys() - {serving.worker_id}
-        context.group.pool._suspensions[suspended_id] = Suspension(
+        (serving,) = context.state_store.placements[DEFAULT_GROUP_NAME].workers
+        (suspended_id,) = context.groups[DEFAULT_GROUP_NAME].pool.members.keys() - {
+            serving.worker_id
+        }
+        context.groups[DEFAULT_GROUP_NAME].pool._suspensions[suspended_id] = Suspension(
             simulation.scheduler.now + 10**6, 600
         )
         started_at = simulation.scheduler.now
@@ -513,8 +533,10 @@ def test_leader_learns_of_the_drain_of_a_suspended_worker():
     async def scenario(simulation):
         await accept_all_sites(simulation)
         context, node = get_context(simulation), simulation.cluster.workers[0]
-        member = context.group.pool.members[node.service.info.worker_id]
-        context.group.pool._suspend_members([member], "a crash loop", min_seconds=600)
+        member = context.groups[DEFAULT_GROUP_NAME].pool.members[node.service.info.worker_id]
+        context.groups[DEFAULT_GROUP_NAME].pool._suspend_members(
+            [member], "a crash loop", min_seconds=600
+        )
         await asyncio.sleep(10)
         report = member.report
         while member.report is report:  # the next reconcile is then a second away

@@ -8,6 +8,7 @@ import math
 import pytest
 
 from blockfed.protocol import control, membership, persistence, rounds, sites, workers
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.server.coordinator.api import persistence as handler
 from blockfed.server.coordinator.api import versions
 from blockfed.server.coordinator.state import persisted
@@ -142,7 +143,7 @@ def test_round_counts_exited_sites_while_an_owner_and_its_backup_stay_down(worke
     async def scenario(simulation):
         number = await accept_all_sites(simulation)
         await exit_sites(simulation)
-        placement = get_context(simulation).state_store.placement
+        placement = get_context(simulation).state_store.placements[DEFAULT_GROUP_NAME]
         machines = {placement.workers[i].machine for i in (owner, placement.backups[owner])}
         nodes = [node for node in simulation.cluster.workers if node.name in machines]
 
@@ -426,7 +427,7 @@ def test_copies_of_wide_updates_replace_the_original_files():
 def test_upload_stagger_counts_wide_chunks():
     async def scenario(simulation):
         await accept_all_sites(simulation)
-        assignment = get_context(simulation).group.assignment
+        assignment = get_context(simulation).groups[DEFAULT_GROUP_NAME].assignment
 
         status = await connect_operator(simulation).call(rounds.GET_ROUND, rounds.RoundRequest())
 

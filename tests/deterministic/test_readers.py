@@ -8,6 +8,7 @@ from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.protocol import operators, replicas, workers
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.leases import SET_LEASE, LeaseRequest
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import (
     READ_CHUNKS,
@@ -50,22 +51,25 @@ def test_request_during_a_fold_does_not_discard_it(request_kind):
     async def scenario(simulation):
         context = await get_context(simulation)
         await delay_next_request(simulation, workers.FOLD.path, 2)
-        batch_id, open_round = context.group.open_batch_id, context.state_store.round
+        batch_id, open_round = (
+            context.groups[DEFAULT_GROUP_NAME].open_batch_id,
+            context.state_store.round,
+        )
 
         if request_kind == "lease":
             request = LeaseRequest(lease_id="lease", numbers=(open_round.number - 1,))
             assert (await connect_operator(simulation).call(SET_LEASE, request)).numbers
         else:
-            upload = context.uploads.list_complete_uploads()[0]
+            upload = context.updates.queues[DEFAULT_GROUP_NAME].list_complete_uploads()[0]
             fault = build_refusal(RefusalReason.NON_FINITE_VALUE, "reported late")
             request = SubmitRequest(declaration=upload.declaration, fault=fault)
             advance = advance_update(context, context.state_store.sites[upload.site], request)
             assert (await run_on_leader(simulation, advance)).state is UpdateState.COMPLETE
 
-        assert context.group.open_batch_id == batch_id
-        while context.group.open_batch_id == batch_id:
+        assert context.groups[DEFAULT_GROUP_NAME].open_batch_id == batch_id
+        while context.groups[DEFAULT_GROUP_NAME].open_batch_id == batch_id:
             await asyncio.sleep(0.001)
-        assert batch_id in open_round.last_batch_ids.values()
+        assert batch_id in open_round.last_batch_ids[DEFAULT_GROUP_NAME].values()
 
     run_until_checked(scenario)
 
@@ -100,7 +104,7 @@ def test_write_of_the_driver_overtakes_queued_requests():
             for _ in range(100)
         ]
         await writes[0]
-        await state_store.save_placement(state_store.placement)
+        await state_store.save_placement(state_store.placements[DEFAULT_GROUP_NAME])
         return round(state_store.state.deadline - deadline)
 
     async def scenario(simulation):

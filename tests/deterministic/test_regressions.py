@@ -108,7 +108,9 @@ def test_sites_report_an_unreachable_worker_although_their_grants_expire_first(s
     def expire_early(uploads, now, *_):  # as if others waited, with upload_stall_seconds = 3
         return find_expired_uploads(uploads, now, stall_seconds=3, expiry_seconds=0)
 
-    with mock.patch("blockfed.server.coordinator.scheduler.find_expired_uploads", expire_early):
+    with mock.patch(
+        "blockfed.server.coordinator.group_scheduler.find_expired_uploads", expire_early
+    ):
         run_scenario(scenario, seed=seed)
 
 

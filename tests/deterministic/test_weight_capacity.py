@@ -7,6 +7,7 @@ import pytest
 
 from blockfed.protocol import control, operators, sites
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.records import WEIGHT_CAPACITY_KEY
 from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
@@ -91,7 +92,7 @@ def test_pending_update_prevents_a_change(state):
             await asyncio.sleep(3)
         context = get_context(simulation)
         assert bool(context.state_store.round.updates) == (state == "accepted")
-        assert bool(context.uploads.by_site) == (state == "uploading")
+        assert bool(context.updates.queues[DEFAULT_GROUP_NAME].by_site) == (state == "uploading")
 
         with pytest.raises(RequestError, match="pending updates"):
             await set_capacity(simulation, 2**22)

@@ -7,6 +7,7 @@ import pytest
 
 from blockfed.protocol import control, membership
 from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.workers import FOLD
 from blockfed.server.coordinator.rules import uploads
 from blockfed.server.worker.shard import Shard
@@ -84,11 +85,13 @@ def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
             patches.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
             patches.setattr(uploads.UploadQueue, "is_batch_due", lambda *_: False)
             await operator.call(CLOSE_ROUND, VersionNumber(number=state_store.round.number))
-            await simulation.wait_until(context.uploads.list_groups, "the uploads are compacted")
+            await simulation.wait_until(
+                context.updates.queues[DEFAULT_GROUP_NAME].list_groups, "the uploads are compacted"
+            )
             await asyncio.sleep(2)
             stagings = [node.service.staging for node in simulation.cluster.workers]
             assert not any(staging.memory_bytes or staging.disk_bytes for staging in stagings)
-            compacted_ids = set(context.uploads.by_upload_id)
+            compacted_ids = set(context.updates.queues[DEFAULT_GROUP_NAME].by_upload_id)
             assert len(compacted_ids) == 4
             revoked_site, *other_sites = simulation.workload.sites
             revoked_site.node.crash()

@@ -68,6 +68,7 @@ class HoldReason(StrEnum):
     NON_FINITE_RESULT = "non_finite_result"
     FROZEN = "frozen"  # by an operator; needs feature level 2
     OUTLIER = "outlier"  # by the guard, for an accepted norm or count; needs feature level 4
+    REGION_POLICY = "region_policy"  # the `allowed_regions` of its sites leave no region to add it
     # Only with secure aggregation:
     MASK_SUM_WITHHELD = "mask_sum_withheld"  # by a rule of the mask service
     INVALID_MASKED_SUM = "invalid_masked_sum"  # a contributor's mask or values were wrong

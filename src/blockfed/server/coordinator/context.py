@@ -1,6 +1,8 @@
 """The state that one leader's control loops and request handlers share."""
 
+import asyncio
 import itertools
+import logging
 import time
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
@@ -11,12 +13,14 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.limits import RateLimiter
 from blockfed.protocol.operators import LostWorker
+from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.replicas import WorkerProbe
 from blockfed.protocol.rpc import Address, Network, Peer
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.workers import Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.recovery.witnesses import AttestationCache, WitnessTable
+from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.coordinator.rules.aggregation import Aggregation
 from blockfed.server.coordinator.rules.schedule import Schedule
 from blockfed.server.coordinator.rules.uploads import CompactedUploads
@@ -26,19 +30,19 @@ from blockfed.server.coordinator.state.persisted import HolderIds, PersistenceTr
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.coordinator.state.votes import VoteMonitor
 from blockfed.server.coordinator.term import LeaderTerm
+from blockfed.server.coordinator.workers import group_choice
 from blockfed.server.coordinator.workers.group import (
     COMMAND_TIMEOUT_SECONDS,
     MIN_COMMAND_BYTES_PER_SECOND,
     Assignment,
     WorkerGroup,
 )
-from blockfed.server.coordinator.workers.pool import WorkerPool
+from blockfed.server.coordinator.workers.pool import WorkerEntry, WorkerPool
 from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.leadership import Leadership
 
 TICK_SECONDS = 0.25  # the longest wait of a control loop for its signal
-REDECLARATION_SECONDS = 5  # for sites to find a new leader
 # Each completion costs a command to every worker. An acceptance restores the site's burst.
 ERROR_BURST = 10
 ERRORS_PER_SECOND = 0.01
@@ -46,6 +50,8 @@ LEASE_BURST = 100
 LEASES_PER_SECOND = 2
 COMPLETION_BURST = 16
 COMPLETIONS_PER_SECOND = 0.5
+
+logger = logging.getLogger(__name__)
 
 
 class LeaderContext(LeaderTerm):
@@ -76,7 +82,7 @@ class LeaderContext(LeaderTerm):
         self.version_signal = Signal()  # a version committed, or the term ended
         self.site_signals: defaultdict[str, Signal] = defaultdict(Signal)  # its update changed
 
-        self.updates, self.uploads = state_store.updates, state_store.updates.uploads
+        self.updates = state_store.updates
         self.first_round_number = state_store.round.number  # of this term
         self.avoided_workers: dict[str, tuple[Address, ...]] = {}  # by site, in its last upload
         self.completion_limiter = RateLimiter(
@@ -91,17 +97,16 @@ class LeaderContext(LeaderTerm):
         self.extension_request: tuple[Peer, ExtendRequest] | None = None  # likewise
         self.last_error: RequestError | None = None  # of a step in the open round
         self.activity = "the workers' reports to a new leader"  # what the scheduler waits for
-        self.is_recovering = True  # still collecting the grants of earlier leaders
-        pool = WorkerPool(
-            network,
-            federation.cluster.worker_timeout_seconds,
-            self._build_reconcile,
-            self._handle_report,
-            self.scheduler_signal.notify,
-            self._record_lost_worker,
-        )
-        self.group = WorkerGroup(pool)
-        self.refresh_update_bytes()
+        self.groups: dict[str, WorkerGroup] = {}  # by name
+        self.new_groups: asyncio.Queue[WorkerGroup] = asyncio.Queue()  # without control loops yet
+        for placement in state_store.placements.values():
+            group = self.ensure_group(placement.workers[0])
+            group.is_active = group.is_recovering = True
+            for worker in placement.workers:
+                group.pool.register_workers([worker], prober.measure_silence(worker))
+        for name, site in self.observations.sites.items():
+            if site.group_name is not None and site.group_name in self.groups:
+                self.groups[site.group_name].sites.add(name)
 
     @property
     def layout(self) -> Layout:
@@ -111,36 +116,92 @@ class LeaderContext(LeaderTerm):
     def model_transfer_timeout(self) -> float:
         return COMMAND_TIMEOUT_SECONDS + self.layout.size / MIN_COMMAND_BYTES_PER_SECOND
 
+    def ensure_group(self, worker: WorkerInfo) -> WorkerGroup:
+        """Return the group of `worker`, which its first worker creates."""
+        if (name := worker.group_name) not in self.groups:
+            pool = WorkerPool(
+                self.network,
+                self.federation.cluster.worker_timeout_seconds,
+                self._build_reconcile,
+                self._handle_report,
+                self.scheduler_signal.notify,
+                self._record_lost_worker,
+            )
+            self.groups[name] = WorkerGroup(name, worker.region, pool, self.updates.queues[name])
+            self.new_groups.put_nowait(self.groups[name])
+            self.refresh_update_bytes()
+        return self.groups[name]
+
+    def list_members(self) -> list[WorkerEntry]:
+        return [member for group in self.groups.values() for member in group.pool.members.values()]
+
+    def list_assignments(self) -> list[Assignment]:
+        """Return them in the order of their groups' names, in which sums are added."""
+        return [group.assignment for _, group in sorted(self.groups.items()) if group.assignment]
+
+    def has_fallback(self, group: WorkerGroup) -> bool:
+        return any(other.assignment for other in self.groups.values() if other is not group)
+
+    def select_upload_group(
+        self, choice: RegionChoice | None, current_name: str | None
+    ) -> WorkerGroup | None:
+        """Return the group for an update, which stays in group `current_name` if it can."""
+        choice = choice or group_choice.NO_CHOICE
+        current = None if current_name is None else self.groups.get(current_name)
+        if current and group_choice.can_stay_in_group(current, choice):
+            return current
+        counts = self.state_store.round.group_update_counts
+        new = group_choice.select_upload_group(self.groups.values(), choice, counts)
+        return (
+            current
+            if current and current.is_active and new and new.region == current.region
+            else new
+        )
+
+    def record_site_group(self, site: str, group: WorkerGroup) -> None:
+        group.sites.add(site)
+        self.observations.sites[site].group_name = group.name or None
+
+    async def record_replica_regions(self) -> None:
+        """A replica that does not answer keeps its last region."""
+        statuses = await get_replica_statuses(self.network, self.replicas)
+        old = self.state_store.state.replica_regions
+        regions = {name: s.region if s else old.get(name) for name, s in statuses.items()}
+        if (new := {name: region for name, region in regions.items() if region}) != old:
+            await self.state_store.change_state(
+                lambda state: state.replace(replica_regions=new), None
+            )
+
     def get_holder_ids(self) -> HolderIds:
-        placement, members = self.state_store.placement, self.group.pool.members.items()
-        staying_ids = frozenset(i for i, m in members if m.report and not m.report.is_draining)
-        return placement.worker_ids if placement else frozenset(), staying_ids
+        placed_ids = frozenset(
+            worker.worker_id for worker in self.state_store.list_placed_workers()
+        )
+        staying = (m for m in self.list_members() if m.report and not m.report.is_draining)
+        return placed_ids, frozenset(member.info.worker_id for member in staying)
 
     def refresh_update_bytes(self) -> None:
         encoding = self.state_store.encodings.upload[0]
-        self.group.pool.update_bytes = self.layout.compute_transfer_size(
-            self.layout.blocks, encoding
-        )
+        size = self.layout.compute_transfer_size(self.layout.blocks, encoding)
+        for group in self.groups.values():
+            group.pool.update_bytes = size
 
-    def select_read_routing(self) -> Routing | None:
+    def select_read_routing(self, group: WorkerGroup) -> Routing | None:
         """Until its first assignment, a new leader sends readers to its predecessor's workers."""
-        placement = self.state_store.placement
-        if (
-            self.group.assignment
-            or not placement
-            or placement.worker_ids.isdisjoint(self.group.pool.members)
-        ):
-            return self.group.routing
+        placement = self.state_store.placements.get(group.name)
+        if group.assignment or not placement or placement.worker_ids.isdisjoint(group.pool.members):
+            return group.routing
         return placement.routing
 
     def issue_sequence_id(self) -> SequenceId:
         return SequenceId(self.leadership.epoch, next(self._sequence))
 
-    def build_worker_probe(self, persisted_id: SequenceId | None = None) -> WorkerProbe:
+    def build_worker_probe(
+        self, group: WorkerGroup, persisted_id: SequenceId | None = None
+    ) -> WorkerProbe:
         """Return the probe for a persisted update's chunks, or else for the accumulators."""
-        state, placement = self.state_store.state, self.state_store.placement
+        state, placement = self.state_store.state, self.state_store.placements.get(group.name)
         workers = {worker.worker_id: worker for worker in (placement.workers if placement else ())}
-        workers |= {worker_id: member.info for worker_id, member in self.group.pool.members.items()}
+        workers |= {worker_id: member.info for worker_id, member in group.pool.members.items()}
         revoked_credentials = set(state.revoked_credentials)
         return WorkerProbe(
             sequence_id=self.issue_sequence_id(),
@@ -148,7 +209,9 @@ class LeaderContext(LeaderTerm):
                 w for w in workers.values() if w.credential_id not in revoked_credentials
             ),
             feature_level=state.feature_level,
-            last_batch_ids={} if persisted_id else self.state_store.round.last_batch_ids,
+            last_batch_ids={}
+            if persisted_id
+            else self.state_store.round.get_last_batch_ids(group.name),
             persisted_id=persisted_id,
         )
 
@@ -163,6 +226,8 @@ class LeaderContext(LeaderTerm):
         """Schedule the round that a commit has opened, and wake everyone who waits for that."""
         self.schedule, self.last_error = self.build_schedule(), None
         self.observations.record_version(self.state_store.round.parent)
+        for group in self.groups.values():
+            group.failure_count, group.sites = 0, set(group.uploads.by_site)
         self.refresh_update_bytes()
         self.set_closing(False)
         self.version_signal.notify()
@@ -176,39 +241,44 @@ class LeaderContext(LeaderTerm):
         """Have this replica and the workers throttle readers, or stop that."""
         if is_closing != self._throttle.is_enabled:
             self._throttle.set_enabled(is_closing)
-            self.group.pool.request_reconcile()
+            self.request_reconcile()
+
+    def request_reconcile(self) -> None:
+        for group in self.groups.values():
+            group.pool.request_reconcile()
 
     def set_activity(self, description: str) -> None:
         self.activity = description
 
-    def record_error(self, error: RequestError) -> None:
+    def record_error(self, error: RequestError, group: WorkerGroup | None = None) -> None:
+        """Record the failure of a step of `group`, or else of a step of all groups."""
+        logger.warning("round %d: %s", self.state_store.round.number, error)
         self.last_error = error
-        if error.code is ErrorCode.MISSING_STATE:  # `prepare` does not compare the weights in a sum
-            self.dissolve_groups(self.uploads.list_groups())
+        # `prepare` does not compare the weights in a sum.
+        if group and error.code is ErrorCode.MISSING_STATE:
+            self.dissolve_groups(group.uploads.list_groups())
         self.schedule.clear_cutoff()
 
-    def end_recovery(self) -> None:
-        self.is_recovering = False
-        self.schedule.extend_for_sites(
-            self.uploads.by_site, get_monotonic_time(), REDECLARATION_SECONDS
-        )
-
-    def set_assignment(self, new: Assignment | None) -> None:
-        old, self.group.assignment = self.group.assignment, new
-        self.group.assignment_signal.notify()
+    def set_assignment(self, group: WorkerGroup, new: Assignment | None) -> None:
+        old, group.assignment = group.assignment, new
+        group.assignment_signal.notify()
         # These sites were on time, but may now have to resend the chunks that moved.
-        uploads = {i: u for i, u in self.uploads.by_upload_id.items() if u.completion or u.group}
-        self.uploads.record_progress(uploads, now := get_monotonic_time())
+        uploads = {i: u for i, u in group.uploads.by_upload_id.items() if u.completion or u.group}
+        group.uploads.record_progress(uploads, now := get_monotonic_time())
         if old and new and old.placement != new.placement:
             self.schedule.extend_for_sites((upload.site for upload in uploads.values()), now)
         if new:
-            self.publish_changes(self.uploads.by_site)
+            self.schedule.excused_sites.pop(group.name, None)
+            # A site without an allowed, active group waits without an upload.
+            sites = group.uploads.by_site if group.is_active else self.site_signals
+            group.is_active = True
+            self.publish_changes(list(sites), group)
 
     def dissolve_groups(self, groups: Iterable[CompactedUploads]) -> None:
         """Have the members' sites, which were on time, ask for a new grant and resend."""
         uploads = [upload for group in groups for upload in group.members]
-        self.uploads.exclude_from_groups(uploads)  # others' faults cost each at most one resend
-        for upload in uploads:
+        for upload in uploads:  # others' faults cost each at most one resend
+            self.updates.queues[upload.group_name].exclude_from_groups([upload])
             self.updates.remove_upload(upload)  # its memory is no longer reserved
         if sites := [upload.site for upload in uploads]:
             self.schedule.extend_for_sites(sites, get_monotonic_time())
@@ -222,20 +292,22 @@ class LeaderContext(LeaderTerm):
         self.extension_request = request
         self.scheduler_signal.notify()
 
-    def publish_changes(self, sites: Iterable[str]) -> None:
+    def publish_changes(self, sites: Iterable[str], group: WorkerGroup | None = None) -> None:
         """Let workers free what is no longer needed, and wake `sites` and the waiting uploads."""
-        self.group.pool.request_reconcile()
-        self.group.admission_signal.notify()
+        for changed_group in [group] if group else self.groups.values():
+            changed_group.pool.request_reconcile()
+            changed_group.admission_signal.notify()
         for site in sites:
             self.site_signals[site].notify()
 
     def _build_reconcile(self, worker: WorkerInfo) -> Reconcile:
+        group = self.groups[worker.group_name]
         return Reconcile.model_construct(  # validating every upload ID for every worker is slow
             sequence_id=self.issue_sequence_id(),
             worker_id=worker.worker_id,
-            last_batch_ids=self.state_store.round.last_batch_ids,
-            open_batch_id=self.group.open_batch_id,
-            live_upload_ids=None if self.is_recovering else tuple(self.uploads.by_upload_id),
+            last_batch_ids=self.state_store.round.get_last_batch_ids(group.name),
+            open_batch_id=group.open_batch_id,
+            live_upload_ids=None if group.is_recovering else tuple(group.uploads.by_upload_id),
             persisted_ids=self.persisted.list_ids(),
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,
@@ -246,24 +318,25 @@ class LeaderContext(LeaderTerm):
 
     def _is_worker_needed(self, worker: WorkerInfo) -> bool:
         """Return whether a drain must wait, for a new placement or for copies of its disk."""
-        placement, table = self.state_store.placement, self.persisted
-        if not self.group.pool.has_eligible_worker():
+        group = self.groups[worker.group_name]
+        placement, table = self.state_store.placements.get(group.name), self.persisted
+        if not group.pool.has_eligible_worker():
             return False
         if placement and worker.worker_id in placement.worker_ids:
             return True
-        member = self.group.pool.members.get(worker.worker_id)
+        member = group.pool.members.get(worker.worker_id)
         if member and member.report and not member.report.is_draining:
             return True  # its drain may have begun since that report
         if not table.updates:
             return False
         is_checked = self.get_holder_ids() == table.checked_holder_ids
-        return not is_checked or bool(table.list_unchecked_updates())
+        return not is_checked or any(
+            u.group_name == group.name for u in table.list_unchecked_updates()
+        )
 
     def _record_lost_worker(self, worker: WorkerInfo) -> None:
         node = worker.address.node
-        if all(
-            member.info.address.node != node for member in self.group.pool.list_responsive_members()
-        ):
+        if all(member.info.address.node != node for member in self.list_members() if member.report):
             lost_worker = LostWorker(
                 machine=worker.machine, credential_id=worker.credential_id, lost_at=time.time()
             )
@@ -271,13 +344,13 @@ class LeaderContext(LeaderTerm):
 
     def _handle_report(self, worker: WorkerInfo, report: WorkerReport) -> None:
         self.observations.lost_workers.pop(worker.address.node, None)
-        now = get_monotonic_time()
-        if self.group.assignment:
-            self.group.assignment.balancer.record_served_bytes(
+        now, group = get_monotonic_time(), self.groups[worker.group_name]
+        if group.assignment:
+            group.assignment.balancer.record_served_bytes(
                 worker.worker_id, report.served_bytes, now
             )
-        self.uploads.record_progress(report.active_upload_ids, now)
-        for grant in report.grants if self.is_recovering else ():
+        group.uploads.record_progress(report.active_upload_ids, now)
+        for grant in report.grants if group.is_recovering else ():
             # Whether the update is already final is checked again before it joins a batch.
             # Its blocks are unknown if the history has lost an extension.
             if grant.declaration.example_counts.keys() <= self.layout.blocks.keys():

@@ -20,17 +20,14 @@ logger = logging.getLogger(__name__)
 
 
 async def maintain_feature_level(context: LeaderContext) -> NoReturn:
-    placement = context.state_store.placement
     # By node. One that is down counts with its last version, until it is revoked.
-    workers = _index_oldest_processes(list(placement.workers) if placement else [])
+    workers = _index_oldest_processes(context.state_store.list_placed_workers())
     logged_names: list[str] = []
     while (level := context.state_store.state.feature_level) < PROTOCOL_VERSION:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         statuses = await get_replica_statuses(context.network, context.replicas)
         versions = {name: s.protocol_version if s else level for name, s in statuses.items()}
-        workers |= _index_oldest_processes(
-            [member.info for member in context.group.pool.members.values()]
-        )
+        workers |= _index_oldest_processes([member.info for member in context.list_members()])
         revoked_ids = context.state_store.state.revoked_credentials
         versions |= {  # an earlier leader has lost it, so its version is unknown
             name: level

@@ -80,6 +80,10 @@ class RefusalRecord(Record):
         return f"{REFUSAL_PREFIX}{self.site}/{self.update_id}"
 
 
+def build_persisted_key(site: str, update_id: str) -> str:
+    return f"{PERSISTED_PREFIX}{site}/{update_id}"
+
+
 class PersistedUpdate(Record):
     site: str
     credential_id: str  # a site that is enrolled again does not inherit the update
@@ -87,10 +91,11 @@ class PersistedUpdate(Record):
     persisted_id: SequenceId  # names the workers' files
     checksum: int | None = None  # None: the site is still sending
     regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
+    group_name: Annotated[str, OMIT_IF_EMPTY] = DEFAULT_GROUP_NAME  # of the workers with the files
 
     @property
     def key(self) -> str:
-        return f"{PERSISTED_PREFIX}{self.site}/{self.declaration.update_id}"
+        return build_persisted_key(self.site, self.declaration.update_id)
 
     def list_chunk_indexes(self, layout: Layout) -> list[int]:
         declaration = self.declaration

@@ -15,6 +15,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
 from blockfed.protocol.masks import GET_MASK_LIMITS
 from blockfed.protocol.persistence import PERSIST_UPDATE
+from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.replicas import PROBE_WORKERS, VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
@@ -107,6 +108,7 @@ class Coordinator:
         router.add_call(PROBE_WORKERS, self._prober.list_reachable_chunks)
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
+        self.add_route(router, GET_REGIONS, api.versions.get_regions)
         self.add_route(router, GET_ROUND, api.rounds.get_round)
         self.add_route(router, sites.GET_MASKING_PARAMETERS, api.masking.get_masking_parameters)
         self.add_route(router, control.SET_WEIGHT_CAPACITY, api.masking.set_weight_capacity)
@@ -226,7 +228,7 @@ class Coordinator:
             state,
             self._federation.secure_aggregation,
         )
-        placed_workers = state_store.placement.workers if state_store.placement else ()
+        placed_workers = state_store.list_placed_workers()
         await self._witnesses.wait_for_witnesses([worker.address.node for worker in placed_workers])
         self._loss_guard = guard = LossGuard(self._witnesses, state_store)
         if self._acceptance and get_monotonic_time() - self._acceptance[2] < ACCEPTANCE_SECONDS:
@@ -347,6 +349,8 @@ async def _register_worker(context: LeaderContext, peer: Peer, worker: workers.W
         release=peer.release,
         protocol_version=peer.protocol_version,
     )
+    if worker.group_name:
+        context.state_store.state.require_feature_level(4, "a worker's region")
     await api.membership.revoke_previous_keys(context, peer)
-    context.group.pool.register_workers([worker])
+    context.ensure_group(worker).pool.register_workers([worker])
     return Empty()

@@ -1,7 +1,7 @@
-"""Discards the open round's batches, because an accumulator cannot drop one update."""
+"""Discards a group's batches, because an accumulator cannot drop one update."""
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.model.schema import format_names
@@ -14,26 +14,50 @@ logger = logging.getLogger(__name__)
 
 
 async def discard_accumulators(
+    context: LeaderContext,
+    group_names: Collection[str],
+    cause: str,
+    refusals_by_site: Mapping[str, Refusal] = {},
+) -> None:
+    """Refuse the sites in `refusals_by_site`, and have the groups' other accepted sites resend."""
+    state_store, members = context.state_store, context.updates.members
+    updates = {
+        s: u for s, u in context.updates.folded.items() if members[s].group_name in group_names
+    }
+    if not updates:
+        return
+    is_partial = len(updates) < len(context.updates.folded)
+    scope = f" in group {format_names(group_names)}" if is_partial else ""
+    logger.warning("voiding round %d%s: %s", state_store.round.number, scope, cause)
+    void = BatchRecord(
+        batch_id=context.issue_sequence_id(),
+        discards_accumulators=True,
+        voided_groups=tuple(sorted(group_names)) if is_partial else (),
+    )
+    refusals = {(site, updates[site].update_id): r for site, r in refusals_by_site.items()}
+    await state_store.record_batch(void, refusals, lambda: True)
+    context.schedule.restart_extension()
+    context.schedule.extend_for_sites(state_store.list_voided_sites(), get_monotonic_time())
+    context.publish_changes(updates)
+
+
+async def refuse_accepted_updates(
     context: LeaderContext, refusals_by_site: Mapping[str, Refusal], cause: str
 ) -> None:
-    """Refuse the sites in `refusals_by_site`, and have every other accepted site resend."""
-    state_store = context.state_store
-    if updates := dict(state_store.round.updates):
-        logger.warning("voiding round %d: %s", state_store.round.number, cause)
-        void = BatchRecord(batch_id=context.issue_sequence_id(), discards_accumulators=True)
-        refusals = {(site, updates[site].update_id): r for site, r in refusals_by_site.items()}
-        await state_store.record_batch(void, refusals, lambda: True)
-        context.schedule.restart_extension()
-        context.schedule.extend_for_sites(state_store.list_voided_sites(), get_monotonic_time())
-        context.publish_changes(updates)
+    group_names = {context.updates.members[site].group_name for site in refusals_by_site}
+    await discard_accumulators(context, group_names, cause, refusals_by_site)
+
+
+def list_revoked_sites(context: LeaderContext) -> list[str]:
+    """Return the accepted sites that must be refused. After a seal, their blocks are held."""
+    open_round, sites = context.state_store.round, context.state_store.sites
+    return [] if open_round.is_sealed else sorted(open_round.updates.keys() - sites.keys())
 
 
 async def refuse_revoked_sites(context: LeaderContext) -> None:
     """Drop the updates that were accepted before their sites' revocation. The others are resent."""
-    if context.state_store.round.is_sealed:
-        return  # their blocks are held instead
-    if sites := context.state_store.round.updates.keys() - context.state_store.sites.keys():
+    if sites := list_revoked_sites(context):
         refusal = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked in this round")
-        await discard_accumulators(
+        await refuse_accepted_updates(
             context, dict.fromkeys(sites, refusal), f"{format_names(sites)} is revoked"
         )

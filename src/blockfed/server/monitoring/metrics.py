@@ -105,9 +105,7 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
         "round_paused", "1 while rounds are paused or the study is finished.", state_store.is_idle
     )
     yield _build_gauge("sites", "Enrolled sites.", len(state_store.sites))
-    worker_count = (
-        len(context.group.assignment.placement.workers) if context.group.assignment else 0
-    )
+    worker_count = sum(len(a.placement.workers) for a in context.list_assignments())
     yield _build_gauge("assigned_workers", "Worker processes that own chunks.", worker_count)
     yield _build_gauges("round_updates", "In the open round.", "state", count_updates(context))
     refusal_counts = dict.fromkeys(map(str, RefusalReason), 0)

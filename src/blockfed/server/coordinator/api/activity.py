@@ -45,7 +45,7 @@ def _describe_site(
     context: LeaderContext, site: SiteRecord, refusal: RefusalRecord | None
 ) -> SiteActivity:
     open_round, observation = context.state_store.round, context.observations.sites[site.name]
-    upload, contact_time = context.uploads.by_site.get(site.name), observation.contact_time
+    upload, contact_time = context.updates.uploads_by_site.get(site.name), observation.contact_time
     accepted = open_round.updates.get(site.name)
     update = accepted or (upload.declaration if upload else None)
     upload_base = upload.declaration.base.number if upload else None
@@ -74,7 +74,7 @@ def _describe_site(
 def _get_update_state(context: LeaderContext, site: str) -> UpdateState | None:
     if site in context.state_store.round.updates:
         return UpdateState.ACCEPTED
-    if upload := context.uploads.by_site.get(site):
+    if upload := context.updates.uploads_by_site.get(site):
         return upload.state
     is_refused = context.updates.count_refusals(site, context.state_store.round.number)
     return UpdateState.REFUSED if is_refused else None

@@ -86,7 +86,7 @@ async def renew_certificate(
         change(state_store.state)  # raises unless it is a retry, which needs no write
     else:
         await (state_store.run_site_request(write) if peer.role is Role.SITE else write())
-    context.group.pool.request_reconcile()
+    context.request_reconcile()
     return Certificate(pem=authority.sign_replacement(peer, public_key).decode())
 
 

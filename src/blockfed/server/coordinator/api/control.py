@@ -30,6 +30,7 @@ from blockfed.server.metadata.store import StoreUnavailableError
 TRANSIENT_KEY_PREFIXES = (
     LEADER_KEY,
     keys.PLACEMENT_KEY,
+    keys.PLACEMENT_PREFIX,
     keys.BATCH_PREFIX,
     keys.ACCEPTANCE_PREFIX,
     keys.MULTIPLIER_PREFIX,
@@ -82,7 +83,7 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         if new.encodings and new.encodings != old.encodings:
             is_masked = context.federation.secure_aggregation is not None
             validate_ternary(new.encodings, state.feature_level, is_masked)
-            workers = (member.info for member in context.group.pool.list_responsive_members())
+            workers = (member.info for member in context.list_members() if member.report)
             validate_encodings(context.layout, state, workers)
         if unknown := sorted(new.modalities.keys() - known_modalities):
             detail = f"the modalities {unknown} are not among {known_modalities}"
@@ -126,9 +127,8 @@ async def get_snapshot(context: LeaderContext, _peer: Peer, _request: Empty) -> 
         evaluations = tuple(context.state_store.evaluations)
     await context.confirm_leadership()
     if state.feature_level < PROTOCOL_VERSION:  # a restored cluster must wait for these workers
-        placement = context.state_store.placement
-        workers = [member.info for member in context.group.pool.members.values()]
-        workers += placement.workers if placement else ()
+        workers = [member.info for member in context.list_members()]
+        workers += context.state_store.list_placed_workers()
         values[CLUSTER_SHARD_KEY] = context.observations.encode_cluster_shard(workers)
     values[keys.STATE_KEY] = state.replace(grant_key="").encode()
     return Snapshot(

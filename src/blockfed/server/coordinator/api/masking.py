@@ -74,5 +74,5 @@ def _list_pending_sites(context: LeaderContext) -> set[str]:
         *context.updates.members,
         *(acceptance.update.site for acceptance in context.state_store.list_pending_acceptances()),
         *(update.site for update in context.persisted.list_updates()),
-        *context.uploads.by_site,
+        *context.updates.uploads_by_site,
     }

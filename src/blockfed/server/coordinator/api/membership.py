@@ -105,7 +105,7 @@ async def revoke_sites(context: LeaderContext, peer: Peer, request: SiteNames) -
     if list_accepted_names():  # one may have been accepted during the write
         result = _describe_rebuild(context, names)
     for name in names:
-        if upload := context.uploads.by_site.get(name):
+        if upload := context.updates.uploads_by_site.get(name):
             context.updates.remove_upload(upload)
     context.publish_changes(names)
     context.scheduler_signal.notify()
@@ -127,7 +127,7 @@ async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocat
     await context.confirm_leadership()
     action = build_action(peer, "node revoke", **request.model_dump())
     await context.state_store.change_state(add_credential, action)
-    context.group.pool.request_reconcile()
+    context.request_reconcile()
     return Empty()
 
 
@@ -146,7 +146,7 @@ async def repeat_revocations(context: LeaderContext, peer: Peer, request: Revoca
     if lost_ids:
         action = build_action(peer, "revocations repeat", credential_ids=sorted(lost_ids))
         await state_store.change_state(lambda s: s.add_revocations(request, time.time()), action)
-        context.group.pool.request_reconcile()
+        context.request_reconcile()
     revoked_ids = set(state_store.state.revoked_credentials)
     for name in list(state_store.registry):
         site = state_store.registry[name]
@@ -160,9 +160,7 @@ async def get_requirements(context: LeaderContext, peer: Peer, _: Empty) -> Roun
     block_names = layout.get_permitted_blocks((await context.get_enrolled_site(peer)).modalities)
     encodings = context.state_store.encodings
     return RoundRequirements(
-        workers=tuple(
-            member.info.address for member in context.group.pool.list_responsive_members()
-        ),
+        workers=tuple(member.info.address for member in context.list_members() if member.report),
         upload_bytes=layout.compute_transfer_size(block_names, encodings.upload[-1]),
         download_bytes=layout.compute_transfer_size(block_names, Encoding(encodings.download)),
         duration_seconds=context.state_store.state.settings.rounds.duration_seconds,

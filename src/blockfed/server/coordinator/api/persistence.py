@@ -11,10 +11,10 @@ from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.persistence.copies import restore_copies
 from blockfed.server.coordinator.persistence.inventory import locate_chunks
-from blockfed.server.coordinator.records import PersistedUpdate
+from blockfed.server.coordinator.records import PersistedUpdate, build_persisted_key
 from blockfed.server.coordinator.state.persisted import Transfer
 from blockfed.server.coordinator.updates.submission import avoid_workers
-from blockfed.server.coordinator.workers.group import MIN_COMMAND_BYTES_PER_SECOND
+from blockfed.server.coordinator.workers.group import MIN_COMMAND_BYTES_PER_SECOND, WorkerGroup
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
@@ -41,11 +41,15 @@ async def persist_update(
     if context.leadership.is_lost:
         raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
 
+    if (group := _select_group(context, site.name, request)) is None:
+        return PersistStatus()
     update = PersistedUpdate(
         site=site.name,
         credential_id=site.credential_id,
         declaration=declaration,
         persisted_id=context.issue_sequence_id(),
+        regions=request.regions if group.region else None,
+        group_name=group.name,
     )
     transfer, poll_seconds = context.persisted.transfers.get(update.key), request.poll_seconds
     if transfer is None:
@@ -53,7 +57,9 @@ async def persist_update(
             _check_update_count(context, update)
             poll_seconds = FIRST_POLL_SECONDS
         transfer = _start_transfer(context, update)
-    elif not _have_same_payloads(transfer.update.declaration, declaration):
+    elif transfer.update.group_name != group.name or not _have_same_payloads(
+        transfer.update.declaration, declaration
+    ):
         transfer.task.cancel()  # a retry's payloads need their own files
         return PersistStatus()
     elif (
@@ -66,6 +72,15 @@ async def persist_update(
         lambda: transfer.is_sending or transfer.task.done(), poll_seconds
     )
     return _build_status(context, transfer, request)
+
+
+def _select_group(context: LeaderContext, site: str, request: PersistRequest) -> WorkerGroup | None:
+    """Prefer the group that already has a copy, an upload or the sum of the update."""
+    update = context.updates.get_update(site, request.declaration.update_id)
+    transfer = context.persisted.transfers.get(build_persisted_key(site, update.update_id))
+    current = transfer.update if transfer else update.persisted
+    source = current or update.upload or context.updates.members.get(site)
+    return context.select_upload_group(request.regions, source.group_name if source else None)
 
 
 def _have_same_payloads(first: Declaration, retry: Declaration) -> bool:
@@ -88,20 +103,23 @@ def _build_status(
 ) -> PersistStatus:
     if transfer.task.done():
         return PersistStatus(is_durable=not transfer.task.cancelled() and transfer.task.result())
-    if context.group.routing is None or not transfer.is_sending:
-        return PersistStatus(is_waiting=context.group.routing is not None)
+    group = context.groups[transfer.update.group_name]
+    if group.routing is None or not transfer.is_sending:
+        return PersistStatus(is_waiting=group.routing is not None)
     update, state = transfer.update, context.state_store.state
     claims = GrantClaims(
         upload_id=update.persisted_id,
         site=update.site,
         declaration=update.declaration,
         encrypt_files=True,
+        group_name=group.name,
     )
     addresses = request.unreachable_workers or context.avoided_workers.get(update.site, ())
     plan = UploadPlan(
         grant=sign_grant(claims, state.grant_key),
-        routing=avoid_workers(context.group.routing, addresses),
+        routing=avoid_workers(group.routing, addresses),
         is_resumed=False,
+        region=group.region,
         feature_level=state.feature_level,
     )
     return PersistStatus(plan=plan)
@@ -122,17 +140,21 @@ def _start_transfer(context: LeaderContext, update: PersistedUpdate) -> Transfer
 
 async def _run_transfer(context: LeaderContext, transfer: Transfer) -> bool:
     """Return whether the update is persisted. Only the workers' disks count as evidence."""
-    table = context.persisted
+    table, group = context.persisted, context.groups[transfer.update.group_name]
     async with contextlib.AsyncExitStack() as slot:
         await slot.enter_async_context(table.transfer_slots)
         recorded = table.updates.get(transfer.update.key)
-        if recorded and await _is_stored(context, recorded, verify_checksums=True):
+        if (
+            recorded
+            and recorded.group_name == group.name
+            and await _is_stored(context, recorded, verify_checksums=True)
+        ):
             return True
         transfer.is_sending = True
         transfer.changed.notify()
         while transfer.is_sending:
             await transfer.changed.wait(SLOW_TRANSFER_SECONDS)
-            if transfer.is_sending and not _has_disk_backlog(context):
+            if transfer.is_sending and not _has_disk_backlog(group):
                 await slot.aclose()  # the site's link limits it, so another one may start
         if not await _is_stored(context, transfer.update, verify_checksums=False):
             return False
@@ -143,11 +165,11 @@ async def _run_transfer(context: LeaderContext, transfer: Transfer) -> bool:
     return True
 
 
-def _has_disk_backlog(context: LeaderContext) -> bool:
-    worker_ids = context.group.assignment.placement.worker_ids if context.group.assignment else ()
+def _has_disk_backlog(group: WorkerGroup) -> bool:
+    worker_ids = group.assignment.placement.worker_ids if group.assignment else ()
     return any(
         member.report and member.report.pending_disk_accesses > MAX_PENDING_DISK_ACCESSES
-        for worker_id, member in context.group.pool.members.items()
+        for worker_id, member in group.pool.members.items()
         if worker_id in worker_ids
     )
 
@@ -167,15 +189,17 @@ async def _is_stored(
             await backoff.sleep()
         else:
             with contextlib.suppress(RequestError, TimeoutError):  # `run_repairs` retries
-                async with asyncio.timeout(_compute_copy_timeout(context)):
+                async with asyncio.timeout(
+                    _compute_copy_timeout(context, context.groups[update.group_name])
+                ):
                     await restore_copies(context, update, inventory)
             return True
 
 
-def _compute_copy_timeout(context: LeaderContext) -> float | None:
+def _compute_copy_timeout(context: LeaderContext, group: WorkerGroup) -> float | None:
     """Limit the wait to that of a repaired link, if every copy needs a link that has failed."""
-    workers = context.group.assignment.placement.workers if context.group.assignment else ()
+    workers = group.assignment.placement.workers if group.assignment else ()
     machines = {worker.machine for worker in workers}
-    if len(machines) != 1 or not context.group.pool.is_disconnected(*machines):
+    if len(machines) != 1 or not group.pool.is_disconnected(*machines):
         return None
     return MIN_COPY_TIMEOUT_SECONDS + context.layout.size / MIN_COMMAND_BYTES_PER_SECOND

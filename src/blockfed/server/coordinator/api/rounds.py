@@ -21,11 +21,12 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
     rounds = state.settings.rounds
     limits = {b.name: state.settings.get_max_local_epochs(b) for b in context.layout.schema.blocks}
     ingest_seconds = 0.0
-    if assignment := context.group.assignment:
+    if assignments := context.list_assignments():
         size = (
-            assignment.admission.round_bytes + context.masking_hints.compute_round_fraction_bytes()
+            assignments[0].admission.round_bytes
+            + context.masking_hints.compute_round_fraction_bytes()
         )
-        ingest_seconds = size / assignment.balancer.ingest_bytes_per_second
+        ingest_seconds = size / sum(a.balancer.ingest_bytes_per_second for a in assignments)
     return RoundStatus(
         latest_version=state.latest.number,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),

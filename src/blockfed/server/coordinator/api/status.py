@@ -32,6 +32,7 @@ LOST_WORKER_ALERT_SECONDS = 7 * 86_400
 ALERT_HOLD_COUNT = 3
 FAULT_HOLD_REASONS = (  # one such hold raises an alert
     HoldReason.NON_FINITE_RESULT,
+    HoldReason.REGION_POLICY,
     HoldReason.MASK_SUM_WITHHELD,
     HoldReason.INVALID_MASKED_SUM,
     HoldReason.SEALED_SITE_REVOKED,
@@ -141,7 +142,9 @@ def get_overdue_seconds(context: LeaderContext) -> float | None:
 
 def count_updates(context: LeaderContext) -> dict[str, int]:
     """Return the number of the open round's updates in each state."""
-    counts = {state.value: len(group) for state, group in context.uploads.by_state.items() if group}
+    counts = dict(
+        Counter(u.state.value for u in context.updates.uploads_by_site.values() if u.state)
+    )
     open_round, refusals = context.state_store.round, context.updates.refusals.values()
     counts[UpdateState.ACCEPTED] = len(open_round.updates)
     counts[UpdateState.REFUSED] = sum(r.round_number == open_round.number for r in refusals)
@@ -189,8 +192,8 @@ def _group_sites_by_release(context: LeaderContext) -> dict[str, list[str]]:
 
 def _describe_workers(context: LeaderContext) -> tuple[WorkerStatus, ...]:
     chunk_counts = {}
-    if context.group.assignment:
-        placement = context.group.assignment.placement
+    for assignment in context.list_assignments():
+        placement = assignment.placement
         for worker, shard in zip(placement.workers, placement.shards, strict=True):
             chunk_counts[worker.worker_id] = len(shard)
     return tuple(
@@ -203,7 +206,8 @@ def _describe_workers(context: LeaderContext) -> tuple[WorkerStatus, ...]:
             staged_memory_bytes=member.report.staged_memory_bytes,
             staged_disk_bytes=member.report.staged_disk_bytes,
         )
-        for worker_id, member in context.group.pool.members.items()
+        for group in context.groups.values()
+        for worker_id, member in group.pool.members.items()
         if member.report
     )
 
@@ -218,7 +222,7 @@ def _find_lost_workers(context: LeaderContext) -> dict[str, LostWorker]:
 
 
 def _list_round_alerts(context: LeaderContext) -> list[str]:
-    alerts = [] if context.group.assignment else ["no worker is available"]
+    alerts = [] if context.list_assignments() else ["no worker is available"]
     if seconds := get_overdue_seconds(context):
         number = context.state_store.round.number
         alerts.append(f"round {number} is {seconds:.0f} s overdue: it waits for {context.activity}")
@@ -265,18 +269,20 @@ def _list_machine_alerts(
     ]
     alerts += dict.fromkeys(
         f"{member.info.address.node}: its staging budgets are below the largest possible update "
-        f"of {context.group.pool.update_bytes} bytes; raise them"
-        for member in context.group.pool.members.values()
-        if not context.group.pool.can_stage_update(member.info)
+        f"of {group.pool.update_bytes} bytes; raise them"
+        for group in context.groups.values()
+        for member in group.pool.members.values()
+        if not group.pool.can_stage_update(member.info)
     )
     alerts += [
         f"a worker process of {node} restarts repeatedly; if its log has no error, check for "
         "out-of-memory kills, and add memory or worker machines, or lower its staging budget"
-        for node in context.group.pool.list_crash_looping_nodes()
+        for group in context.groups.values()
+        for node in group.pool.list_crash_looping_nodes()
     ]
     alerts += dict.fromkeys(  # the processes of a node share its disk
         f"{member.info.address.node}: {member.report.disk_alert}"
-        for member in context.group.pool.members.values()
+        for member in context.list_members()
         if member.report and member.report.disk_alert
     )
     for name, replica in replicas.items():

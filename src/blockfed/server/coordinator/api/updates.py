@@ -12,6 +12,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.updates.submission import advance_update
+from blockfed.server.coordinator.workers.group import WorkerGroup
 
 REPLACEMENT_TIMEOUT_SECONDS = 2
 ADMISSION_TIMEOUT_SECONDS = 0.25
@@ -26,10 +27,12 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
     if request.completion:
         context.observations.sites[site.name].telemetry = request.telemetry
     deadline = get_monotonic_time() + request.poll_seconds
-    if request.unreachable_workers:
-        await _wait_for_replacement(context, site.name, request.unreachable_workers)
-    elif not (request.wait_while or request.completion):  # as in the stall check of an upload
-        await context.group.wait_for_replacement()
+    upload = context.updates.uploads_by_site.get(site.name)
+    group = context.select_upload_group(request.regions, upload.group_name if upload else None)
+    if group and request.unreachable_workers:
+        await _wait_for_replacement(context, group, site.name, request.unreachable_workers)
+    elif group and not (request.wait_while or request.completion):  # as in a stall check
+        await group.wait_for_replacement()
     site = await context.get_enrolled_site(peer)
     may_await_grant = True
     while True:
@@ -52,14 +55,12 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
 
 
 async def _wait_for_replacement(
-    context: LeaderContext, site: str, addresses: Collection[Address]
+    context: LeaderContext, group: WorkerGroup, site: str, addresses: Collection[Address]
 ) -> None:
     """Report `addresses`, and delay the next plan: with them it would cost another timeout."""
 
     def are_replaced() -> bool:
-        return context.group.routing is None or set(addresses).isdisjoint(
-            context.group.routing.addresses
-        )
+        return group.routing is None or set(addresses).isdisjoint(group.routing.addresses)
 
-    context.group.pool.report_unreachable(site, addresses)
+    group.pool.report_unreachable(site, addresses)
     await context.site_signals[site].wait_until(are_replaced, REPLACEMENT_TIMEOUT_SECONDS)

@@ -1,11 +1,14 @@
 """The handlers that describe the model and its versions."""
 
+from functools import partial
+
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.manifest_delta import encode_manifest_delta
 from blockfed.protocol.operators import VersionNumber
-from blockfed.protocol.rpc import Empty, Peer, Role
+from blockfed.protocol.regions import RegionInfo, RegionList
+from blockfed.protocol.rpc import Address, Empty, Peer, Role
 from blockfed.protocol.sites import (
     MAX_POLL_SECONDS,
     POLL_SECONDS,
@@ -15,8 +18,10 @@ from blockfed.protocol.sites import (
 )
 from blockfed.protocol.versioning import check_protocol_version
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.workers.group_choice import NO_CHOICE, select_read_group
 
 POLLING_SITES_PER_SECOND = 200
+MAX_PROBE_ADDRESSES = 3  # of one region
 FROZEN_BASE_PROTOCOL_VERSION = 4
 
 
@@ -41,6 +46,7 @@ async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfi
         upload_encodings=context.state_store.encodings.upload,
         frozen_blocks=context.state_store.state.settings.frozen_blocks,
         is_masked=context.federation.secure_aggregation is not None,
+        region_names=_list_region_names(context),
     )
 
 
@@ -52,10 +58,14 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
     _check_ancestor(context, request.highest_seen)
 
     record = await _wait_for_record(context, request)
+    choice = request.regions or NO_CHOICE
+    select_group = partial(select_read_group, context.groups.values(), choice, peer.name)
     if request.number is not None:
         record = await state_store.read_retained_version(request.number)
-        if record.digest == request.known_digest:  # as in the stall check of a download
-            await context.group.wait_for_replacement()
+    if record and (group := select_group()):
+        is_stall_check = request.number is not None and record.digest == request.known_digest
+        if is_stall_check or (group.is_recovering and group.pool.has_silent_member()):
+            await group.wait_for_replacement()
     poll_seconds = choose_poll_seconds(len(state_store.sites))
     if record is None:
         return VersionOffer(poll_seconds=poll_seconds)
@@ -71,15 +81,40 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
         and (parent_json := state_store.previous_manifest_json)
     ):
         manifest_json, delta = None, encode_manifest_delta(record.manifest_json, parent_json)
+    if (group := select_group()) and peer.role is Role.SITE:
+        context.record_site_group(peer.name, group)
     return VersionOffer(
         digest=record.digest,
         manifest_json=manifest_json,
         manifest_delta=delta,
-        routing=context.select_read_routing(),
+        routing=context.select_read_routing(group) if group else None,
+        region_names=_list_region_names(context),
         modalities=modalities,
         poll_seconds=poll_seconds,
         upload_encodings=state_store.encodings.upload,
         frozen_blocks=state_store.state.settings.frozen_blocks,
+    )
+
+
+async def get_regions(context: LeaderContext, peer: Peer, _: Empty) -> RegionList:
+    if peer.role is Role.SITE:
+        await context.get_enrolled_site(peer)
+    addresses: dict[str, dict[str, Address]] = {}  # by region, then by node
+    for group in context.groups.values():
+        if group.region:
+            routing = context.select_read_routing(group) if group.is_active else None
+            by_node = addresses.setdefault(group.region, {})
+            by_node.update((a.node, a) for a in (routing.addresses if routing else ()))
+    replica_regions = context.state_store.state.replica_regions.items()
+    return RegionList(
+        regions=tuple(
+            RegionInfo(
+                name=name,
+                probe_addresses=tuple(by_node.values())[:MAX_PROBE_ADDRESSES],
+                replica_names=tuple(r for r, region in replica_regions if region == name),
+            )
+            for name, by_node in sorted(addresses.items())
+        )
     )
 
 
@@ -111,6 +146,10 @@ async def _wait_for_record(context: LeaderContext, request: VersionRequest) -> V
 def choose_poll_seconds(site_count: int) -> float:
     """Bound the leader's load from idle sites. A longer poll notices a silent leader later."""
     return min(max(POLL_SECONDS, site_count / POLLING_SITES_PER_SECOND), MAX_POLL_SECONDS)
+
+
+def _list_region_names(context: LeaderContext) -> tuple[str, ...]:
+    return tuple(sorted({group.region for group in context.groups.values() if group.region}))
 
 
 def _check_ancestor(context: LeaderContext, seen: VersionId | None) -> None:

@@ -34,7 +34,7 @@ from blockfed.server.coordinator.rules.dominant_sites import (
 )
 from blockfed.server.coordinator.rules.envelopes import compute_scales
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
-from blockfed.server.coordinator.voiding import discard_accumulators
+from blockfed.server.coordinator.voiding import refuse_accepted_updates
 from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_timeout
 from blockfed.server.metadata.leadership import LeadershipLostError
 
@@ -88,7 +88,7 @@ class MaskedAggregation(Aggregation):
         # After the seal, a member that has left the service's roster would hold all of its blocks.
         if faults := await self.validate_updates(context.updates.members):
             cause = f"the mask service refuses {format_names(faults)}"
-            await discard_accumulators(context, faults, cause)
+            await refuse_accepted_updates(context, faults, cause)
         else:
             batch_id, sections = context.issue_sequence_id(), _list_sections(snapshot)
             seal = BatchRecord(batch_id=batch_id, sealed_sections=sections)
@@ -124,7 +124,8 @@ class MaskedAggregation(Aggregation):
     async def handle_finalize_error(self, error: RequestError) -> None:
         if error.code is ErrorCode.NO_QUORUM and error.node:
             await self.masks.fetch_limits()  # raises if the service itself is down
-            self._context.group.pool.suspend_machine(error.node, str(error))
+            for group in self._context.groups.values():
+                group.pool.suspend_machine(error.node, str(error))
 
     def list_control_loops(self) -> list[Awaitable[NoReturn]]:
         hints = (run_mask_hints(self._context, node) for node in self.masks.nodes)
@@ -175,7 +176,7 @@ async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
         await asyncio.sleep(max(TICK_SECONDS, HINT_SECONDS_PER_SITE * len(sent_digests)))
         if open_round is not context.state_store.round:
             open_round, sent_digests = context.state_store.round, set()
-        uploads = context.uploads.by_upload_id.values()
+        uploads = context.updates.uploads_by_site.values()
         expected = [u.declaration.envelope for u in uploads if u.completion]
         expected += (member.envelope for member in context.updates.members.values())
         envelopes = {e.digest: e for e in expected if e and e.digest not in sent_digests}

@@ -13,6 +13,8 @@ from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.persistence.inventory import (
     Inventory,
     build_sources,
+    find_assignment,
+    get_assignment,
     locate_chunks,
     send_extensions,
 )
@@ -35,6 +37,8 @@ async def run_repairs(context: LeaderContext) -> NoReturn:
             is_current = context.get_holder_ids() == table.checked_holder_ids
             if not is_current or table.updates.get(update.key) is not update:
                 return
+            if not find_assignment(context, update):  # it waits for its group
+                return
             try:
                 if _plan_copies(context, update, await locate_chunks(context, update), set()):
                     inventory = await locate_chunks(context, update, ask_all_workers=True)
@@ -48,10 +52,8 @@ async def run_repairs(context: LeaderContext) -> NoReturn:
 
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        if (
-            not context.group.assignment
-            or context.group.assignment.placement != context.state_store.placement
-        ):
+        assignments, placements = context.list_assignments(), context.state_store.placements
+        if not assignments or any(a.placement != placements[a.group.name] for a in assignments):
             continue
         if (holder_ids := context.get_holder_ids()) != table.checked_holder_ids:
             table.checked_holder_ids, table.checked_ids, retry_at = holder_ids, set(), 0
@@ -69,8 +71,8 @@ async def restore_copies(
     inventory, failed_machines = dict(inventory), set[str]()
 
     async def copy_chunks(worker: WorkerInfo, indexes: set[int]) -> None:
-        if context.group.assignment:
-            await send_extensions(context, context.group.assignment, worker)
+        if assignment := find_assignment(context, update):
+            await send_extensions(context, assignment, worker)
         sequence_id = context.issue_sequence_id()
         command = CopyPersisted(
             sequence_id=sequence_id,
@@ -91,7 +93,7 @@ async def restore_copies(
             failed_machines.add(worker.machine)
 
     async def copy_unless_lost(worker: WorkerInfo, indexes: set[int]) -> None:
-        if member := context.group.pool.members.get(worker.worker_id):
+        if member := context.groups[update.group_name].pool.members.get(worker.worker_id):
             await run_until_first(copy_chunks(worker, indexes), member.lost.wait())
 
     while plan := _plan_copies(context, update, inventory, failed_machines):
@@ -109,9 +111,8 @@ def _plan_copies(
     A chunk must outlive one machine, and two whose loss voids the round, as far as others exist.
     A suspended worker gets a chunk only as its second copy.
     """
-    if context.group.assignment is None:
-        raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
-    placement, staying_ids = context.group.assignment.placement, context.get_holder_ids()[1]
+    assignment = get_assignment(context, update)
+    placement, staying_ids = assignment.placement, context.get_holder_ids()[1]
     workers = placement.workers
     backup_pairs = {
         frozenset({worker.machine, workers[backup].machine})
@@ -130,10 +131,10 @@ def _plan_copies(
         return (
             worker.worker_id in staying_ids
             and worker.machine not in failed_machines
-            and context.group.pool.has_usable_disk(worker)
+            and assignment.group.pool.has_usable_disk(worker)
         )
 
-    members = context.group.pool.list_responsive_members()
+    members = assignment.group.pool.list_responsive_members()
     suspended = [m.info for m in members if m.info.worker_id not in placement.worker_ids]
     suspended = list(filter(can_copy, suspended))
     plan: dict[WorkerInfo, set[int]] = defaultdict(set)

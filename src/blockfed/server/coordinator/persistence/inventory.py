@@ -24,6 +24,18 @@ from blockfed.server.coordinator.workers.pool import WorkerEntry
 Inventory = dict[WorkerInfo, frozenset[int]]  # the chunks that each worker can read
 
 
+def find_assignment(context: LeaderContext, update: PersistedUpdate) -> Assignment | None:
+    """Return that of the update's group, outside which none of its chunks is ever copied."""
+    group = context.groups.get(update.group_name)
+    return group.assignment if group else None
+
+
+def get_assignment(context: LeaderContext, update: PersistedUpdate) -> Assignment:
+    if (assignment := find_assignment(context, update)) is None:
+        raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
+    return assignment
+
+
 async def locate_chunks(
     context: LeaderContext,
     update: PersistedUpdate,
@@ -37,8 +49,7 @@ async def locate_chunks(
     With `require_mirror`, each is on two machines if two serve, and all match the site's checksum.
     Raises `missing_state` if there is none, and `unavailable` if that is not known yet.
     """
-    if (assignment := context.group.assignment) is None:
-        raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
+    assignment = get_assignment(context, update)
     placement, indexes = assignment.placement, update.list_chunk_indexes(context.layout)
     expected_holders = {
         worker
@@ -73,7 +84,7 @@ async def locate_chunks(
         for is_expected in (True, False):  # the others hold chunks from an earlier placement
             await run_all(
                 ask_member(member)
-                for member in context.group.pool.list_responsive_members()
+                for member in assignment.group.pool.list_responsive_members()
                 if (member.info.worker_id in expected_ids) == is_expected
             )
             if _has_copies(inventory, indexes, copy_count) and not (

@@ -19,6 +19,8 @@ from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.persistence.inventory import (
     Inventory,
     build_sources,
+    find_assignment,
+    get_assignment,
     locate_chunks,
 )
 from blockfed.server.coordinator.records import PersistedUpdate
@@ -73,7 +75,7 @@ async def monitor_failed_replays(context: LeaderContext) -> NoReturn:
         if not (updates := list(filter(is_failing, table.updates.values()))):
             continue
         update = random.choice(updates)
-        probe = context.build_worker_probe(update.persisted_id)
+        probe = context.build_worker_probe(context.groups[update.group_name], update.persisted_id)
         indexes = update.list_chunk_indexes(context.layout)
         if not (follower := await context.prober.find_follower(probe, indexes)):
             continue
@@ -108,7 +110,7 @@ def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
         and site is not None
         and site.credential_id == update.credential_id
         and update.site not in context.state_store.round.updates
-        and context.group.assignment is not None
+        and find_assignment(context, update) is not None
         and not context.state_store.find_predecessor(site.name, update.declaration)
     )
 
@@ -118,7 +120,7 @@ async def _replay_with_retries(
 ) -> None:
     backoff, last_error = Backoff(SCAN_INTERVAL_SECONDS, MAX_RETRY_SECONDS), None
     while _is_replayable(context, update):
-        assignment = context.group.assignment
+        assignment = find_assignment(context, update)
         try:
             async with slots:
                 await _replay_update(context, update)
@@ -129,23 +131,30 @@ async def _replay_with_retries(
                 logger.warning("cannot replay the update of site %s yet: %s", update.site, error)
             last_error = error.code
             context.persisted.failed_replay_ids.add(update.persisted_id)
-            await run_until_first(backoff.sleep(), _wait_for_reassignment(context, assignment))
+            await run_until_first(
+                backoff.sleep(), _wait_for_reassignment(context, update, assignment)
+            )
         else:
             context.persisted.failed_replay_ids.discard(update.persisted_id)
             return
 
 
-async def _wait_for_reassignment(context: LeaderContext, assignment: Assignment | None) -> None:
-    while context.group.assignment is assignment:
+async def _wait_for_reassignment(
+    context: LeaderContext, update: PersistedUpdate, assignment: Assignment | None
+) -> None:
+    while find_assignment(context, update) is assignment:
         await asyncio.sleep(SCAN_INTERVAL_SECONDS)
 
 
 async def _replay_update(context: LeaderContext, update: PersistedUpdate) -> None:
     """Return once the update is accepted or final, or no longer replayable."""
     inventory = await locate_chunks(context, update)
-    request, is_staged = SubmitRequest(declaration=update.declaration), False
+    request = SubmitRequest(declaration=update.declaration, regions=update.regions)
+    group, is_staged = context.groups[update.group_name], False
     while _is_replayable(context, update):
-        status = await advance_update(context, context.state_store.sites[update.site], request)
+        status = await advance_update(
+            context, context.state_store.sites[update.site], request, group
+        )
         request = request.replace(completion=None)
         if status.plan and update.checksum is not None:
             if is_staged:
@@ -163,8 +172,7 @@ async def _restage_chunks(
     context: LeaderContext, update: PersistedUpdate, grant: Grant, inventory: Inventory
 ) -> None:
     """Have each owner read its chunks. Only a broken link suspends one: a disk may have failed."""
-    if (assignment := context.group.assignment) is None:
-        raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
+    assignment = get_assignment(context, update)
     placement, sequence_id = assignment.placement, context.issue_sequence_id()
     indexes_by_owner: dict[int, set[int]] = defaultdict(set)
     for index in update.list_chunk_indexes(context.layout):
@@ -184,9 +192,11 @@ async def _restage_chunks(
                 owner.address, RESTAGE, command, context.model_transfer_timeout
             )
         except RequestError as error:
-            is_sole_holder = machine_count == 1 and bool(context.state_store.round.last_batch_ids)
+            is_sole_holder = (
+                machine_count == 1 and update.group_name in context.state_store.round.last_batch_ids
+            )
             if error.code is ErrorCode.PEER_UNREACHABLE and not is_sole_holder:
-                context.group.pool.report_link_failure(
+                assignment.group.pool.report_link_failure(
                     owner.worker_id, error.node or "", str(error), is_callee_needed=True
                 )
             raise

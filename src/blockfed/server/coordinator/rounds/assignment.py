@@ -20,7 +20,7 @@ from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.balance import Balancer
-from blockfed.server.coordinator.workers.group import Assignment
+from blockfed.server.coordinator.workers.group import Assignment, WorkerGroup
 from blockfed.server.coordinator.workers.placement import Placement, place_chunks
 
 # A live worker registers again within this time, so waiting for it can save the round.
@@ -33,31 +33,32 @@ logger = logging.getLogger(__name__)
 
 async def assign_chunks(
     context: LeaderContext,
+    group: WorkerGroup,
     manifest: Manifest,
     measured_weights: Mapping[str, float] | None,
     *,
     may_copy: bool,
 ) -> Assignment | None:
-    """Place the chunks and restore every accumulator and backup. Voids the round if one is lost.
+    """Place the chunks and restore every accumulator and backup. Voids the group if one is lost.
 
     `manifest` is the latest version's, or that of a candidate that extends it. Returns None if no
     worker is eligible. `may_copy=False` discards the accumulators.
     """
     state_store, layout = context.state_store, context.layout.select_extensions(manifest.extensions)
-    holders = await _locate_accumulators(context) if may_copy else None
-    workers = context.group.pool.list_eligible_workers()
+    holders = await _locate_accumulators(context, group) if may_copy else None
+    workers = group.pool.list_eligible_workers()
     if not workers:
         return None
     if holders is None:
         await discard_accumulators(
-            context, {}, "an accumulator is lost with its owner and its backup"
+            context, [group.name], "an accumulator is lost with its owner and its backup"
         )
 
-    placement = place_chunks(
-        layout, workers, state_store.site_counts, state_store.placement, measured_weights
-    )
+    previous = state_store.placements.get(group.name)
+    placement = place_chunks(layout, workers, state_store.site_counts, previous, measured_weights)
     stored_chunks = manifest.index_chunks(layout)
     sequence_id = context.issue_sequence_id()
+    replica_regions = state_store.state.replica_regions.items()
 
     def build_command(worker_index: int, worker: WorkerInfo) -> Assign:
         backup = placement.backups[worker_index]
@@ -67,55 +68,57 @@ async def assign_chunks(
             owned_chunks={index: stored_chunks[index] for index in placement.shards[worker_index]},
             backup=None if backup is None else placement.workers[backup],
             mirror=placement.select_mirror(worker_index),
-            last_batch_ids=state_store.round.last_batch_ids,
+            last_batch_ids=state_store.round.get_last_batch_ids(group.name),
             sources=_select_sources(placement, worker_index, holders or {}),
             extensions=manifest.extensions,
+            local_replica_names=tuple(n for n, region in replica_regions if region == group.region),
         )
 
     bytes_per_worker = 2 * layout.size / len(workers)
-    context.group.pool.sole_holder_ids = _list_sole_holders(placement, holders or {})
+    group.pool.sole_holder_ids = _list_sole_holders(placement, holders or {})
     try:
-        await context.group.send_commands(
-            placement.workers, ASSIGN, build_command, bytes_per_worker
-        )
+        await group.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)
     finally:
-        context.group.pool.sole_holder_ids = set()
-    if placement != state_store.placement:
+        group.pool.sole_holder_ids = set()
+    if placement != previous:
         await state_store.save_placement(placement)
         logger.info("placed %d chunks on %d workers", len(placement.owners), len(workers))
     admission = Admission(layout, placement, state_store.site_counts)
-    previous_balancer = context.group.assignment.balancer if context.group.assignment else None
+    previous_balancer = group.assignment.balancer if group.assignment else None
     balancer = Balancer(placement, get_monotonic_time(), previous_balancer)
-    return Assignment(sequence_id, placement, admission, balancer)
+    return Assignment(sequence_id, group, placement, admission, balancer)
 
 
-async def _locate_accumulators(context: LeaderContext) -> Holders | None:
+async def _locate_accumulators(context: LeaderContext, group: WorkerGroup) -> Holders | None:
     """Return the holders of every accumulator of the round, or None if one has no holder.
 
     Ends the term instead if a follower reaches a holder of each.
     """
     open_round = context.state_store.round
-    indexes = [
-        chunk.index for chunk in context.layout.get_trainable_chunks(open_round.last_batch_ids)
-    ]
-    holders = await _list_holders(context, omits_suspects=True) if indexes else {}
+    last_batch_ids = open_round.get_last_batch_ids(group.name)
+    indexes = [chunk.index for chunk in context.layout.get_trainable_chunks(last_batch_ids)]
+    holders = await _list_holders(context, group, omits_suspects=True) if indexes else {}
     if len(holders) < len(indexes):  # a suspicion never voids a round
-        holders = await _list_holders(context)
+        holders = await _list_holders(context, group)
     if len(holders) == len(indexes):
         return holders
+    if not group.pool.list_responsive_members() and context.has_fallback(group):
+        return None  # an election would delay the other groups, and a follower may not reach them
     follower, _ = await asyncio.gather(
-        context.prober.find_follower(context.build_worker_probe(), indexes),
+        context.prober.find_follower(context.build_worker_probe(group), indexes),
         asyncio.sleep(VOID_DELAY_SECONDS),
     )
-    if len(holders := await _list_holders(context)) == len(indexes):
+    if len(holders := await _list_holders(context, group)) == len(indexes):
         return holders
     if follower:
         context.prober.resign_for_follower(follower, "every accumulator", open_round.number)
     return None
 
 
-async def _list_holders(context: LeaderContext, *, omits_suspects: bool = False) -> Holders:
-    last_batch_ids = context.state_store.round.last_batch_ids
+async def _list_holders(
+    context: LeaderContext, group: WorkerGroup, *, omits_suspects: bool = False
+) -> Holders:
+    last_batch_ids = context.state_store.round.get_last_batch_ids(group.name)
     holders: dict[int, list[WorkerInfo]] = defaultdict(list)
 
     async def list_accumulators(worker: WorkerInfo) -> None:
@@ -126,16 +129,16 @@ async def _list_holders(context: LeaderContext, *, omits_suspects: bool = False)
         )
         timeout = context.federation.cluster.worker_timeout_seconds
         try:
-            reply = await context.group.pool.abort_on_suspicion(
+            reply = await group.pool.abort_on_suspicion(
                 [worker.worker_id] if omits_suspects else [],
-                context.group.pool.send_command(LIST_ACCUMULATORS, command, timeout),
+                group.pool.send_command(LIST_ACCUMULATORS, command, timeout),
             )
         except RequestError:
             return
         for chunk_index in reply.chunk_indexes:
             holders[chunk_index].append(worker)
 
-    members = context.group.pool.list_responsive_members()
+    members = group.pool.list_responsive_members()
     await asyncio.gather(*(list_accumulators(member.info) for member in members))
     failure_counts = {member.info.worker_id: member.link_failure_count for member in members}
     for workers in holders.values():  # the first is the preferred source

@@ -2,15 +2,18 @@
 
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
 
+from blockfed.concurrency import run_until_first
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import HoldReason, Ledger
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VoteRequest
-from blockfed.protocol.workers import FINALIZE, Finalize, FinalizeReply
+from blockfed.protocol.sites import Routing
+from blockfed.protocol.workers import FinalizeReply
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.rules.optimizer_resets import (
@@ -21,38 +24,24 @@ from blockfed.server.coordinator.rules.seal import RoundSnapshot, compute_revisi
 from blockfed.server.coordinator.state.audit import append_actions
 from blockfed.server.coordinator.state.stopping import select_finish_reason
 from blockfed.server.coordinator.state.votes import collect_votes
-from blockfed.server.coordinator.workers.group import Assignment
+from blockfed.server.coordinator.workers.group import WorkerGroup
 
 LARGE_LEDGER_BYTES = 16 << 20
 logger = logging.getLogger(__name__)
 
 
-async def finalize_round(
-    context: LeaderContext, assignment: Assignment, sealed: RoundSnapshot
+class Candidate(NamedTuple):
+    """A version before its vote, and the sources of its new chunks. No routing: the replicas."""
+
+    record: VersionRecord
+    routing: Routing | None = None
+    worker_ids: frozenset[str] = frozenset()  # of the workers that computed them
+    region_routings: Mapping[str, Routing] = {}  # as in `VoteRequest`
+
+
+async def build_round_version(
+    context: LeaderContext, sealed: RoundSnapshot, replies: Sequence[FinalizeReply]
 ) -> VersionRecord:
-    """Have the workers compute the new chunks, and return the candidate version."""
-    placement = assignment.placement
-    old_chunks = sealed.index_old_chunks()
-    step_encoding = context.state_store.encodings.step_encoding
-    sequence_id = context.issue_sequence_id()
-    context.set_activity("the workers to compute the new version")
-    replies = await context.group.send_commands(
-        placement.workers,
-        FINALIZE,
-        lambda worker_index, worker: Finalize(
-            sequence_id=sequence_id,
-            worker_id=worker.worker_id,
-            assignment_id=assignment.id,
-            owned_chunks={index: old_chunks[index] for index in placement.shards[worker_index]},
-            optimizers=sealed.settings.optimizers,
-            last_batch_ids=sealed.round.last_batch_ids,
-            total_weights=dict(sealed.buffer_weights),
-            parameter_weights=dict(sealed.parameter_weights),
-            step_encoding=step_encoding,
-            unmasking=sealed.unmasking,
-        ),
-        bytes_per_worker=context.layout.size,  # they may all have to read it from one replica
-    )
     if context.state_store.state.feature_level < 4:
         replies = list(map(_remove_checksums, replies))
     return await _build_record(context, *sealed.build_version(replies), context.layout)
@@ -111,41 +100,48 @@ async def build_version_without_updates(
 
 
 async def store_candidate(
-    context: LeaderContext, record: VersionRecord, *, is_early: bool = False
+    context: LeaderContext, candidate: Candidate, *, is_early: bool = False
 ) -> dict[str, str]:
-    """Have a majority store `record`, and return the votes."""
-    if len(record.ledger_json) > LARGE_LEDGER_BYTES:
+    """Have a majority store `candidate`, and return the votes."""
+    if len(candidate.record.ledger_json) > LARGE_LEDGER_BYTES:
         await (
             context.confirm_leadership()
         )  # building and sending it together may outlast the timeout
     request = VoteRequest(
         sequence_id=context.issue_sequence_id(),
-        record=record,
-        # The operator has sent an extension's chunks to a replica.
-        routing=None if record.manifest.new_extension else context.group.routing,
+        record=candidate.record,
+        routing=candidate.routing,
         is_early=is_early,
+        region_routings=dict(candidate.region_routings),
     )
-    assignment = context.group.assignment if record.ledger.blocks else None  # made the new chunks
-    return await context.group.pool.abort_on_suspicion(
-        assignment.placement.worker_ids if assignment else (),
+    return await run_until_first(
         collect_votes(context.network, context.replicas, request),
+        *(g.pool.raise_on_suspicion(candidate.worker_ids) for g in context.groups.values()),
+        *(g.pool.raise_when_empty() for g in _list_root_groups(context, candidate)),
     )
+
+
+def _list_root_groups(context: LeaderContext, candidate: Candidate) -> list[WorkerGroup]:
+    """Return the groups without which the others must compute another candidate."""
+    groups = context.groups.values()
+    roots = [group for group in groups if not candidate.worker_ids.isdisjoint(group.pool.members)]
+    return roots if len(roots) > 1 else []
 
 
 async def commit_candidate(
     context: LeaderContext,
-    record: VersionRecord,
+    candidate: Candidate,
     is_still_valid: Callable[[], bool] = lambda: True,
     change_state: Callable[[ClusterState], ClusterState] = lambda state: state,
 ) -> None:
-    """Have a majority store `record`, then publish it unless `is_still_valid` abandons it.
+    """Have a majority store `candidate`, then publish it unless `is_still_valid` abandons it.
 
     Until then no site may learn a chunk's digest, with which it could read the chunk: an abandoned
     candidate can differ from the committed version by one update. See journal/prefetch.md.
     """
     context.set_activity("a majority of the replicas to store the new version")
     with context.vote_monitor.monitor_vote():
-        votes = await store_candidate(context, record)
+        record, votes = candidate.record, await store_candidate(context, candidate)
     if not await context.state_store.commit_version(record, votes, is_still_valid, change_state):
         if is_still_valid():
             raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")

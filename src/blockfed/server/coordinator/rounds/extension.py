@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from blockfed.concurrency import run_all
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import MAX_CHUNK_COUNT, MAX_EXTENSION_BYTES, find_capacity_fault
 from blockfed.model.config import MAX_BLOCK_COUNT
@@ -15,6 +16,7 @@ from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import EXTEND_COMMAND
 from blockfed.server.coordinator.rounds.assignment import assign_chunks
 from blockfed.server.coordinator.rounds.commit import (
+    Candidate,
     build_version_without_updates,
     commit_candidate,
 )
@@ -23,6 +25,7 @@ from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.history import read_unless_lost
 from blockfed.server.coordinator.state.settings import apply_change
 from blockfed.server.coordinator.updates.prepare import resume_uploads
+from blockfed.server.coordinator.workers.group import WorkerGroup
 
 
 async def find_committed_extension(context: LeaderContext, request: ExtendRequest) -> int | None:
@@ -79,9 +82,7 @@ def validate_extension(context: LeaderContext, request: ExtendRequest) -> Layout
         fault = _check_capacity(context, layout)
     if fault:
         raise RequestError(ErrorCode.BAD_REQUEST, fault)
-    validate_encodings(
-        layout, state, (m.info for m in context.group.pool.list_responsive_members())
-    )
+    validate_encodings(layout, state, (m.info for m in context.list_members() if m.report))
     return layout
 
 
@@ -100,12 +101,19 @@ async def commit_extension(context: LeaderContext, actor: Peer, request: ExtendR
         build_action(actor, EXTEND_COMMAND, blocks=names, values=request.settings)
     )
     record = await build_version_without_updates(context, entries, layout)
-    # The new chunks have owners before any site can learn of them.
-    if (assignment := await assign_chunks(context, record.manifest, None, may_copy=True)) is None:
-        raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
-    await resume_uploads(context, assignment)
+
+    async def assign_group(group: WorkerGroup) -> None:
+        assignment = await assign_chunks(context, group, record.manifest, None, may_copy=True)
+        if assignment is None:
+            raise RequestError(ErrorCode.UNAVAILABLE, "no worker is available")
+        await resume_uploads(context, assignment)
+
+    # The new chunks have owners in each group before any site can learn of them.
+    await run_all(assign_group(assignment.group) for assignment in context.list_assignments())
     await commit_candidate(
-        context, record, change_state=lambda state: apply_change(layout, state, request.settings)
+        context,
+        Candidate(record),  # the operator has sent the new chunks to a replica
+        change_state=lambda state: apply_change(layout, state, request.settings),
     )
 
 

@@ -8,11 +8,10 @@ import logging
 from collections.abc import Container
 
 from blockfed.concurrency import cancel_tasks
-from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.workers import LastBatchIds
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.rounds.commit import store_candidate
+from blockfed.server.coordinator.rounds.commit import Candidate, store_candidate
 
 REPLICA_BYTES_PER_SECOND = 150e6  # of a slow one
 MIN_COPY_SECONDS = 2  # a smaller model commits quickly enough without early votes
@@ -48,24 +47,29 @@ class CandidatePrefetcher:
         A block is ready once every site that may train it is accepted. Near the deadline all are,
         and those go first that no pending upload is about to change.
         """
-        state_store, uploads = self._context.state_store, self._context.uploads.by_site.values()
+        state_store = self._context.state_store
         if self._copy_seconds < MIN_COPY_SECONDS or self.is_voting or state_store.state.is_paused:
             return {}
         if not self._context.aggregation.can_finalize_early:
             return {}
+        if len({assignment.group.region for assignment in self._context.list_assignments()}) > 1:
+            return {}  # each early candidate would send sums and steps across regions
         counts = state_store.round.contributor_counts
         if not self.is_deadline_near(now):
             return self._extend_last_batch_ids(
                 {b for b in counts if counts[b] >= state_store.site_counts[b]}
             )
+        uploads = self._context.updates.uploads_by_site.values()
         stable_blocks = set(counts).difference(*(u.declaration.example_counts for u in uploads))
         return self._extend_last_batch_ids(stable_blocks) or self._extend_last_batch_ids(counts)
 
     def _extend_last_batch_ids(self, ready_blocks: Container[str]) -> LastBatchIds:
         """Return the last batch IDs of the unchanged and ready blocks, if the latter add enough."""
+        group_ids = self._context.state_store.round.last_batch_ids.values()
+        newest_ids = dict(sorted(item for ids in group_ids for item in ids.items()))
         last_batch_ids = {
             block: head
-            for block, head in self._context.state_store.round.last_batch_ids.items()
+            for block, head in newest_ids.items()
             if block in ready_blocks or head == self._last_batch_ids.get(block)
         }
         new_bytes = sum(
@@ -74,7 +78,7 @@ class CandidatePrefetcher:
         )
         return last_batch_ids if new_bytes >= MIN_MODEL_FRACTION * self._context.layout.size else {}
 
-    def start_vote(self, last_batch_ids: LastBatchIds, candidate: VersionRecord) -> None:
+    def start_vote(self, last_batch_ids: LastBatchIds, candidate: Candidate) -> None:
         self._last_batch_ids = last_batch_ids
         self._task = asyncio.create_task(self._store_candidate(candidate))
 
@@ -82,9 +86,10 @@ class CandidatePrefetcher:
         """Must precede a commit: a replica keeps only the candidate with the highest ID."""
         await cancel_tasks([self._task] if self._task else [])
 
-    async def _store_candidate(self, candidate: VersionRecord) -> None:
+    async def _store_candidate(self, candidate: Candidate) -> None:
         try:
             await store_candidate(self._context, candidate, is_early=True)
         except RequestError as error:
-            logger.info("an early vote on version %d failed: %s", candidate.manifest.number, error)
+            number = candidate.record.manifest.number
+            logger.info("an early vote on version %d failed: %s", number, error)
         self._context.scheduler_signal.notify()

@@ -9,6 +9,7 @@ from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.protocol.masks import Envelope
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.sites import Declaration
 
 NORM_RELATIVE_TOLERANCE = 1e-3  # another worker's kernel may sum the squares in another order
@@ -22,7 +23,10 @@ class Acceptance(Record):
     checksum: int | None = None  # of the accepted chunks, from feature level 3
     # Below feature level 4, for release 0.3.1: a "0" for each block, whose verdict is final.
     unsettled_mask: Annotated[str, OMIT_IF_EMPTY] = ""
-    envelope: Annotated[Envelope | None, Field(exclude=True)] = None  # only its batch stores it
+    # Only its batch stores these.
+    envelope: Annotated[Envelope | None, Field(exclude=True)] = None
+    group_name: Annotated[str, Field(exclude=True)] = DEFAULT_GROUP_NAME
+    allowed_regions: Annotated[tuple[str, ...] | None, Field(exclude=True)] = None
 
     def matches_declaration(self, declaration: Declaration) -> bool:
         """The update ID alone is the site's own claim, and could cover other blocks."""

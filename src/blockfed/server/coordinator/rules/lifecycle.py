@@ -92,7 +92,8 @@ class UpdateTable:
     """The updates with a record, an upload or a persisted copy. Only events change the indexes."""
 
     def __init__(self) -> None:
-        self.uploads = UploadQueue()
+        self.uploads_by_site: dict[str, PendingUpload] = {}  # so a site is in one group at most
+        self.queues: defaultdict[str, UploadQueue] = defaultdict(UploadQueue)  # by group name
         self.members: dict[str, Acceptance] = {}  # of the open round, by site
         self.folded: dict[str, AcceptedUpdate] = {}  # the members in the accumulators, by site
         self.voided: dict[Update, Acceptance] = {}
@@ -176,23 +177,29 @@ class UpdateTable:
 
     def start_upload(self, upload: PendingUpload) -> None:
         """It replaces its site's other upload."""
-        if other := self.uploads.by_site.get(upload.site):
+        if other := self.uploads_by_site.get(upload.site):
             self.remove_upload(other)
         self._apply_upload_event(upload, Event.DECLARE)
 
     def grant_upload(self, upload: PendingUpload, grant: Grant, now: float) -> None:
         self._apply_upload_event(upload, Event.GRANT)
         upload.grant, upload.granted_at, upload.progressed_at = grant, now, now
-        self.uploads.by_upload_id[grant.upload_id] = upload
+        self.queues[upload.group_name].by_upload_id[grant.upload_id] = upload
 
     def adopt_grant(self, grant: Grant, now: float) -> None:
         """Continue an upload that an earlier leader admitted, unless the site has a newer one."""
-        upload = self.uploads.by_site.get(grant.site)
+        upload = self.uploads_by_site.get(grant.site)
         if grant.site in self.folded:
             return
-        if upload is None or (upload.grant and upload.grant.upload_id < grant.upload_id):
-            self.start_upload(upload := PendingUpload(grant.site, grant.declaration, active_at=now))
-        if upload.grant is None and upload.declaration == grant.declaration:
+        if upload is None or (
+            upload.grant.upload_id < grant.upload_id
+            if upload.grant
+            else upload.declaration == grant.declaration
+        ):
+            upload = PendingUpload(
+                grant.site, grant.declaration, now, group_name=grant.claims.group_name
+            )
+            self.start_upload(upload)
             self.grant_upload(upload, grant, now)
             upload.is_resumed = True
 
@@ -209,7 +216,7 @@ class UpdateTable:
         if upload.state:
             self._apply_upload_event(upload, Event.REMOVE)
             if upload.grant:
-                del self.uploads.by_upload_id[upload.grant.upload_id]
+                del self.queues[upload.group_name].by_upload_id[upload.grant.upload_id]
         if (group := upload.group) and not any(member.state for member in group.members):
             group.members.clear()  # a reference cycle would outlive the batch
 
@@ -217,13 +224,15 @@ class UpdateTable:
         old, upload.state = upload.state, UPLOAD_TRANSITIONS[upload.state, event]
         update = self.get_update(upload.site, upload.declaration.update_id)
         update.upload = upload if upload.state else None
-        _set_entry(self.uploads.by_site, upload.site, update.upload)
+        queue = self.queues[upload.group_name]
+        _set_entry(queue.by_site, upload.site, update.upload)
+        _set_entry(self.uploads_by_site, upload.site, update.upload)
         if event not in (Event.COMPLETE, Event.REOPEN):  # these keep the reservation
-            self.uploads.mark_changed(upload)
+            queue.mark_changed(upload)
         if old:
-            del self.uploads.by_state[old][upload]
+            del queue.by_state[old][upload]
         if upload.state:
-            self.uploads.by_state[upload.state][upload] = None
+            queue.by_state[upload.state][upload] = None
         self._index_update(update)
 
     def _index_update(self, update: Update) -> None:

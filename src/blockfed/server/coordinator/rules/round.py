@@ -53,7 +53,8 @@ class OpenRound:
         self.table = table or UpdateTable()  # it outlives the round
         self.updates = self.table.folded
         self.refused_updates: dict[str, AcceptedUpdate] = {}  # each site's last one
-        self.last_batch_ids: LastBatchIds = {}
+        self.last_batch_ids: dict[str, LastBatchIds] = {}  # by the name of a group with updates
+        self.group_update_counts: Counter[str] = Counter()
         self.contributor_counts: Counter[str] = Counter()
         self.guard = OutlierFilter(layout, parent.ledger)
         self._metric_bytes = 0
@@ -93,10 +94,7 @@ class OpenRound:
             self.sealed_sections = batch.sealed_sections
             self.table.apply_round_event(Event.SEAL)
         if batch.discards_accumulators:
-            self.last_batch_ids = {}
-            self.table.apply_round_event(Event.VOID)
-            if not self.is_sealed:
-                self.contributor_counts, self.refused_updates, self._metric_bytes = Counter(), {}, 0
+            self._discard_accumulators(batch.voided_groups or tuple(self.last_batch_ids))
         for update in batch.updates:
             site, envelope = sites.get(update.site), batch.envelopes.get(update.site)
             current_id = site.credential_id if site else ""
@@ -107,14 +105,34 @@ class OpenRound:
                 weight_capacity=envelope.header.weight_capacity if envelope else None,
                 checksum=batch.checksums.get(update.site),
                 envelope=envelope,
+                group_name=batch.group_name,
+                allowed_regions=batch.allowed_regions.get(update.site),
             )
+            self.group_update_counts[batch.group_name] += 1
             self.table.accept_update(acceptance)
             if not self.is_sealed:
                 self.contributor_counts.update(update.example_counts.keys())
                 self._metric_bytes += len(to_json(update.metrics))
-        blocks = (block for update in batch.updates for block in update.example_counts)
-        self.last_batch_ids = self.last_batch_ids | dict.fromkeys(blocks, batch.batch_id)
+        if blocks := [block for update in batch.updates for block in update.example_counts]:
+            ids = self.get_last_batch_ids(batch.group_name) | dict.fromkeys(blocks, batch.batch_id)
+            self.last_batch_ids = self.last_batch_ids | {batch.group_name: ids}
         self.refused_updates.update((update.site, update) for update in batch.refused_updates)
+
+    def get_last_batch_ids(self, group_name: str) -> LastBatchIds:
+        return self.last_batch_ids.get(group_name, {})
+
+    def _discard_accumulators(self, group_names: Collection[str]) -> None:
+        self.last_batch_ids = {g: i for g, i in self.last_batch_ids.items() if g not in group_names}
+        for site, update in list(self.updates.items()):
+            if (group_name := self.table.members[site].group_name) in group_names:
+                self.table.apply_event(self.table.get_member(site), Event.VOID)
+                self.group_update_counts[group_name] -= 1
+                if not self.is_sealed:
+                    self.contributor_counts.subtract(update.example_counts.keys())
+                    self._metric_bytes -= len(to_json(update.metrics))
+        self.contributor_counts = +self.contributor_counts
+        if not self.table.members:
+            self.refused_updates = {}
 
     def copy_content(self) -> Self:
         """Return a copy whose updates later batches do not change."""

@@ -1,7 +1,7 @@
 """Decides when the open round closes. Pure, with monotonic time as an input."""
 
 from collections import Counter
-from collections.abc import Container, Iterable
+from collections.abc import Collection, Container, Iterable
 from typing import Literal
 
 from blockfed.server.coordinator.records import MIN_ROUND_FRACTION
@@ -23,6 +23,7 @@ class Schedule:
             max(duration_seconds / 5, MIN_EXTENSION_SECONDS), MAX_EXTENSION_SECONDS
         )
         self._awaited_until: dict[str, float] = {}  # by site
+        self.excused_sites: dict[str, set[str]] = {}  # by lost group; no other site waits for them
         self.due_at: float | None = None
         self._cutoff: float | None = None
         self._restart_counts: Counter[str] = Counter()  # by cause
@@ -75,12 +76,24 @@ class Schedule:
         elif self._cutoff is None:
             self.due_at = now if self.due_at is None else self.due_at
             is_extended = now < self.due_at + self._extension_seconds and any(
-                now < until and site not in accepted_sites
+                now < until and site not in accepted_sites and not self._is_excused(site)
                 for site, until in self._awaited_until.items()
             )
             is_extended |= has_returning_member and now < self.due_at + self._duration_seconds
             self._cutoff = None if is_extended else now
         return self._cutoff
+
+    def has_all_sites(self, sites: Collection[str], accepted_sites: Collection[str]) -> bool:
+        """Return whether a site is accepted, and each of `sites` is accepted or excused."""
+        max_count = len(accepted_sites) + sum(map(len, self.excused_sites.values()))
+        return (
+            bool(accepted_sites)
+            and 0 < len(sites) <= max_count
+            and all(site in accepted_sites or self._is_excused(site) for site in sites)
+        )
+
+    def _is_excused(self, site: str) -> bool:
+        return any(site in sites for sites in self.excused_sites.values())
 
     def clear_cutoff(self) -> None:
         """Let the uploads that completed during a failed commit join the next attempt."""

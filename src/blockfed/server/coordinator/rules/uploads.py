@@ -10,6 +10,7 @@ from typing import NamedTuple
 from blockfed.model.checksum import add_checksums
 from blockfed.model.codec import Encoding
 from blockfed.model.config import ClusterConfig
+from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
 from blockfed.protocol.workers import FoldMember, StagedSummary
@@ -89,6 +90,8 @@ class PendingUpload:
     declaration: Declaration
     active_at: float  # the last request or staged chunk
     state: UpdateState | None = None  # None unless it is in the queue
+    group_name: str = DEFAULT_GROUP_NAME  # constant, because a grant is for one group's workers
+    allowed_regions: tuple[str, ...] | None = None  # None: all
     declared_staleness: int = 0  # of its base, when it began to wait; 0 if that is unknown
     is_confirmed: bool = False  # it is persisted, or was accepted before a void
     bytes_per_second: float | None = None
@@ -108,7 +111,7 @@ class PendingUpload:
 
 
 class UploadQueue:
-    """At most one upload for each site. `UpdateTable` maintains the indexes."""
+    """The uploads of one worker group. `UpdateTable` maintains the indexes."""
 
     def __init__(self) -> None:
         self.by_site: dict[str, PendingUpload] = {}

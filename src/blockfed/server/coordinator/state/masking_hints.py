@@ -26,8 +26,7 @@ class MaskingHints:
         return sum(site_counts[block] * size for block, size in self._fraction_bytes.items())
 
     def refresh_wide_chunks(self, config: SecureAggregationConfig, capacity: float) -> str:
-        open_round, placement = self._state_store.round, self._state_store.placement
-        workers = placement.workers if placement else ()
+        open_round, workers = self._state_store.round, self._state_store.list_placed_workers()
         chunk_bytes = open_round.layout.schema.chunk_bytes
         budget = min((_compute_usable_bytes(w, chunk_bytes) for w in workers), default=math.inf)
         if (inputs := (open_round.number, capacity, budget)) != self._wide_inputs:

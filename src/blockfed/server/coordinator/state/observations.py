@@ -44,6 +44,7 @@ class SiteObservation:
     contact_time: int | None = None  # of its last request, in Unix time
     release: str | None = None  # as of that request
     first_seen_number: int | None = None  # as in `SiteActivity`
+    group_name: str | None = None  # of its last transfer; None also for the default group
     telemetry: Telemetry | None = None
     contributions: tuple[Contribution, ...] = ()  # as in `SiteActivity`
 

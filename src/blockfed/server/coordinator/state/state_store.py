@@ -29,6 +29,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import MaskLimits
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
+from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator import records as keys
 from blockfed.server.coordinator.records import (
     BatchRecord,
@@ -131,7 +132,7 @@ class StateStore:
         self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
         self.training_sites: set[str] = set()  # the enrolled ones that are not read-only
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
-        self.placement: Placement | None = None
+        self.placements: dict[str, Placement] = {}  # by group name
         self.weight_capacity = WeightCapacity()
         self.updates = open_round.table
         self._stored_acceptances: dict[str, Acceptance] = {}  # by key
@@ -172,8 +173,8 @@ class StateStore:
         report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
         reports = map(EvaluationReport.decode, report_values)
         state_store.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
-        if placement_value := await store.get(keys.PLACEMENT_KEY):
-            state_store.placement = Placement.decode(placement_value)
+        placement_values = (await store.get_prefix(keys.PLACEMENT_KEY)).values()  # of all groups
+        state_store.placements = {p.group_name: p for p in map(Placement.decode, placement_values)}
         state_store.observations = ObservationTable(await store.get_prefix(keys.OBSERVATION_PREFIX))
         state_store.observations.record_version(latest)
         # If another leader had written between those reads, this write would fail.
@@ -205,6 +206,9 @@ class StateStore:
     @property
     def encodings(self) -> EncodingSettings:
         return self.state.settings.get_encodings(self.round.layout.schema.encodings)
+
+    def list_placed_workers(self) -> list[WorkerInfo]:
+        return [worker for placement in self.placements.values() for worker in placement.workers]
 
     async def look_up_update(self, site: str, declaration: Declaration) -> UpdateStatus | None:
         """Return the update's recorded state, if it has one at the instant of the return."""
@@ -410,8 +414,10 @@ class StateStore:
 
     @serialize_calls
     async def save_placement(self, placement: Placement) -> None:
-        await self._write_values({keys.PLACEMENT_KEY: placement.encode()})
-        self.placement = placement
+        name = placement.group_name
+        key = keys.PLACEMENT_PREFIX + name if name else keys.PLACEMENT_KEY
+        await self._write_values({key: placement.encode()})
+        self.placements[name] = placement
 
     @serialize_requests
     async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:

@@ -58,6 +58,8 @@ async def run_batch(
         refused_updates=tuple(update for site, update in updates.items() if site in faults),
         checksums={upload.site: staged_uploads[upload].checksum for upload in members},
         credential_ids={site: state_store.sites[site].credential_id for site in accepted},
+        group_name=assignment.group.name,
+        allowed_regions={u.site: u.allowed_regions for u in members if u.allowed_regions},
         envelopes={
             upload.site: upload.declaration.envelope
             for upload in members
@@ -71,17 +73,18 @@ async def run_batch(
         return (
             state_store.state.settings == settings
             and all(state_store.sites.get(site.name) is site for site in sites)
+            and table.folded.keys().isdisjoint(update_ids)  # by another group's batch
             and not any(table.get_update(*key) in table.refusals for key in update_ids.items())
         )
 
-    with context.group.open_batch(batch.batch_id):
+    with assignment.group.open_batch(batch.batch_id):
         if members:
             await _fold_batch(context, assignment, batch.batch_id, list(members.values()))
         refusals = {(site, update_ids[site]): value for site, value in faults.items()}
         if await state_store.record_batch(batch, refusals, is_still_valid):
             for upload in staged_uploads:
                 context.completion_limiter.refill_bucket(upload.site)
-    context.publish_changes(update_ids)
+    context.publish_changes(update_ids, assignment.group)
 
 
 def build_members(
@@ -249,13 +252,13 @@ async def _fold_batch(
             sequence_id=batch_id,
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
-            parents=context.state_store.round.last_batch_ids,
+            parents=context.state_store.round.get_last_batch_ids(assignment.group.name),
             members=own_members,
             delegates=tuple(other for other in workers if other.worker_id in delegate_ids),
             has_wide_sums=context.aggregation.has_wide_sums,
         )
 
-    await context.group.send_commands(
+    await assignment.group.send_commands(
         workers,
         FOLD,
         build_command,

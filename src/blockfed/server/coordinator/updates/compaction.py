@@ -22,26 +22,26 @@ from blockfed.server.coordinator.updates.batch import (
     select_staged_uploads,
     validate_uploads,
 )
-from blockfed.server.coordinator.workers.group import Assignment
+from blockfed.server.coordinator.workers.group import Assignment, WorkerGroup
 from blockfed.transport.leader import Backoff
 
 logger = logging.getLogger(__name__)
 
 
-async def run_compactions(context: LeaderContext) -> NoReturn:
+async def run_compactions(context: LeaderContext, group: WorkerGroup) -> NoReturn:
     backoff = Backoff()
     while True:
         # An upload that misses a closing round has other weights in the next one.
         is_enabled = not context.schedule.has_cutoff and (
             context.state_store.round.has_lost_updates or not context.state_store.round.is_sealed
         )
-        uploads = context.uploads.select_compaction() if is_enabled else []
-        if not uploads or context.group.assignment is None:
+        uploads = group.uploads.select_compaction() if is_enabled else []
+        if not uploads or group.assignment is None:
             await context.scheduler_signal.wait(TICK_SECONDS)
             continue
         try:
             with claim_uploads(uploads):
-                await _compact_uploads(context, context.group.assignment, uploads)
+                await _compact_uploads(context, group.assignment, uploads)
         except RequestError as error:
             logger.info("cannot compact %d uploads: %s", len(uploads), error)
             await backoff.sleep()
@@ -55,22 +55,22 @@ async def _compact_uploads(
 ) -> None:
     staged_uploads = await select_staged_uploads(context, assignment, uploads)
     updates, faults = validate_uploads(context, staged_uploads)
-    context.uploads.exclude_from_groups(u for u in uploads if u.site in faults)
+    assignment.group.uploads.exclude_from_groups(u for u in uploads if u.site in faults)
     members = build_members(
         staged_uploads, {site: u for site, u in updates.items() if site not in faults}
     )
     if dissolve_mismatched_groups(context, staged_uploads, members):
         return
     groups = {upload.group for upload in members}  # `prepare` may have found an earlier leader's
-    if len(groups) != 1 or context.group.assignment is not assignment:
+    if len(groups) != 1 or assignment.group.assignment is not assignment:
         return
     group = groups.pop() or CompactedUploads(context.issue_sequence_id())
     if not group.members and len(members) < 2:
         return
     for upload, member in members.items():
-        context.uploads.add_to_group(upload, group, member.term.weights)
+        assignment.group.uploads.add_to_group(upload, group, member.term.weights)
     workers = assignment.placement.workers
-    await context.group.send_commands(
+    await assignment.group.send_commands(
         workers,
         COMPACT,
         lambda worker_index, worker: Compact(
@@ -83,5 +83,5 @@ async def _compact_uploads(
         bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),
     )
     for upload in members:
-        context.uploads.set_summed_fraction(upload, 1)
-    context.group.admission_signal.notify()
+        assignment.group.uploads.set_summed_fraction(upload, 1)
+    assignment.group.admission_signal.notify()

@@ -41,7 +41,7 @@ async def prepare_uploads(
                 weight_factors=weight_factors,
             )
 
-        replies = await context.group.send_commands(
+        replies = await assignment.group.send_commands(
             placement.workers,
             PREPARE,
             build_command,
@@ -67,7 +67,7 @@ async def prepare_uploads(
             upload.declaration.example_counts, upload.declaration.buffer_only_blocks
         )
         results[upload] = PreparedUpload(parts, upload_delegates, len(chunks))
-        context.uploads.adopt_sums(upload, results[upload])
+        assignment.group.uploads.adopt_sums(upload, results[upload])
     return results
 
 
@@ -79,9 +79,11 @@ def _predict_weight_factor(context: LeaderContext, upload: PendingUpload) -> flo
 
 async def resume_uploads(context: LeaderContext, assignment: Assignment) -> None:
     """Publish `assignment` with the surviving groups, and have sites resend the missing chunks."""
-    completions = {upload: upload.completion for upload in context.uploads.by_upload_id.values()}
+    completions = {
+        upload: upload.completion for upload in assignment.group.uploads.by_upload_id.values()
+    }
     results = await prepare_uploads(context, assignment, completions)
-    context.set_assignment(assignment)
+    context.set_assignment(assignment.group, assignment)
     for upload, prepared in results.items():
         if prepared.has_missing_chunks and upload.completion is completions[upload]:
             context.updates.reopen_upload(upload)

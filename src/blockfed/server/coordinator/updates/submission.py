@@ -17,11 +17,17 @@ from blockfed.protocol.sites import (
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.workers.admission import ABSENT_SITE_SECONDS
+from blockfed.server.coordinator.workers.group import WorkerGroup
+from blockfed.server.coordinator.workers.group_choice import NO_CHOICE
 
 
 async def advance_update(
-    context: LeaderContext, site: SiteRecord, request: SubmitRequest
+    context: LeaderContext,
+    site: SiteRecord,
+    request: SubmitRequest,
+    required_group: WorkerGroup | None = None,
 ) -> UpdateStatus:
+    """`required_group` has the update's only source, and replaces the choice of a group."""
     state_store, declaration = context.state_store, request.declaration
     fault, is_validated = request.fault, False
     while (status := await state_store.look_up_update(site.name, declaration)) is None:
@@ -29,15 +35,22 @@ async def advance_update(
         if await context.aggregation.prepare_validation(declaration):
             continue
         if not (fault or state_store.check_declaration(site, declaration)):
-            upload = context.uploads.by_site.get(site.name)
-            if upload and upload.declaration == declaration:
+            upload = context.updates.uploads_by_site.get(site.name)
+            upload = upload if upload and upload.declaration == declaration else None
+            group = required_group or context.select_upload_group(
+                request.regions, upload.group_name if upload else None
+            )
+            if upload and (upload.completion or (group and group.name == upload.group_name)):
                 return _advance_upload(context, upload, request)
-            if not _can_start_upload(context, site, declaration):
+            if upload and not (required_group or upload.is_claimed):  # the site has moved
+                context.updates.remove_upload(upload)
+            if group is None or not _can_start_upload(context, site, declaration):
                 return UpdateStatus(state=UpdateState.WAITING)
             if awaited_id := state_store.find_predecessor(site.name, declaration):
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
             if is_validated or state_store.round.has_sealed_update(site.name, declaration):
-                return _advance_upload(context, _start_upload(context, site, declaration), request)
+                upload = _start_upload(context, group, site, declaration)
+                return _advance_upload(context, upload, request)
             faults = await context.aggregation.validate_updates({site.name: declaration})
             fault, is_validated = faults.get(site.name), True
             continue
@@ -53,7 +66,7 @@ async def advance_update(
 
 def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Declaration) -> bool:
     """A site's second update waits until its first is final, or abandoned by its process."""
-    open_round, other = context.state_store.round, context.uploads.by_site.get(site.name)
+    open_round, other = context.state_store.round, context.updates.uploads_by_site.get(site.name)
     if other and not _can_replace_upload(other, declaration):
         return False
     if open_round.has_lost_updates and not open_round.has_sealed_update(site.name, declaration):
@@ -68,14 +81,15 @@ def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool
 
 
 def _start_upload(
-    context: LeaderContext, site: SiteRecord, declaration: Declaration
+    context: LeaderContext, group: WorkerGroup, site: SiteRecord, declaration: Declaration
 ) -> PendingUpload:
-    upload = PendingUpload(site.name, declaration, active_at=get_monotonic_time())
+    upload = PendingUpload(site.name, declaration, get_monotonic_time(), group_name=group.name)
+    context.record_site_group(site.name, group)
     # In the first round of a term, it may have waited under other leaders since its base.
     if (round_number := context.state_store.round.number) > context.first_round_number:
         upload.declared_staleness = round_number - 1 - declaration.base.number
     context.updates.start_upload(upload)
-    context.group.admission_signal.notify()
+    group.admission_signal.notify()
     return upload
 
 
@@ -92,13 +106,14 @@ def _is_confirmed(context: LeaderContext, site: str, declaration: Declaration) -
 def _advance_upload(
     context: LeaderContext, upload: PendingUpload, request: SubmitRequest
 ) -> UpdateStatus:
-    now = get_monotonic_time()
+    now, group = get_monotonic_time(), context.groups[upload.group_name]
+    upload.allowed_regions = (request.regions or NO_CHOICE).allowed or upload.allowed_regions
     upload.active_at = now + request.poll_seconds - POLL_SECONDS  # silent during a longer poll
     if upload.grant is None or upload.is_slow:  # no other reservation depends on the rate
-        context.uploads.mark_changed(upload)
+        group.uploads.mark_changed(upload)
     upload.bytes_per_second = request.upload_bytes_per_second
 
-    if upload.grant is None or context.group.routing is None:
+    if upload.grant is None or group.routing is None:
         upload.is_confirmed = _is_confirmed(context, upload.site, upload.declaration)
         return UpdateStatus(state=UpdateState.WAITING)
     completion = request.completion
@@ -113,8 +128,9 @@ def _advance_upload(
         upload.avoided_workers = context.avoided_workers[upload.site] = request.unreachable_workers
     plan = UploadPlan(
         grant=upload.grant,
-        routing=avoid_workers(context.group.routing, upload.avoided_workers),
+        routing=avoid_workers(group.routing, upload.avoided_workers),
         is_resumed=upload.is_resumed,
+        region=group.region,
         feature_level=context.state_store.state.feature_level,
     )
     upload.is_resumed = True

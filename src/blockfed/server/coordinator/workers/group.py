@@ -1,13 +1,16 @@
 """A set of workers among which every chunk has an owner. It knows no round and no etcd value."""
 
+import math
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
 from blockfed.concurrency import Signal, get_monotonic_time
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Call, Reply
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.workers import AnyCommand, WorkerInfo
+from blockfed.server.coordinator.rules.uploads import UploadQueue
 from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.balance import Balancer
 from blockfed.server.coordinator.workers.placement import Placement
@@ -19,6 +22,7 @@ MIN_COMMAND_BYTES_PER_SECOND = 20e6
 # Before accumulators that cannot be copied count as lost. Each machine adds one, as each attempt
 # may suspend only one.
 MAX_ASSIGNMENT_ATTEMPTS = 5
+SUSPENSION_SECONDS = 60  # of a whole group that keeps the others from committing
 MAX_REPLY_DELAY_SECONDS = 2  # below the timeout of a site's stall check
 
 
@@ -27,28 +31,38 @@ class Assignment:
     """A placement that every worker in it has acknowledged."""
 
     id: SequenceId
+    group: "WorkerGroup"
     placement: Placement
     admission: Admission
     balancer: Balancer
 
 
 class WorkerGroup:
-    def __init__(self, pool: WorkerPool) -> None:
+    def __init__(
+        self, name: str, region: str | None, pool: WorkerPool, uploads: UploadQueue
+    ) -> None:
+        self.name, self.region = name, region
         self.pool = pool
+        self.uploads = uploads
+        self.is_active = False  # it gets uploads: from its first placement until its loss
+        self.is_recovering = False  # still collecting the grants of earlier leaders
+        self.sites: set[str] = set()  # those that have used it in the open round
+        self.suspended_until = -math.inf
+        self.failure_count = 0  # of its steps, since the last batch or commit
         self.assignment: Assignment | None = None
         self.open_batch_id: SequenceId | None = None
         self.admission_signal = Signal()  # an upload may be admissible
         self.assignment_signal = Signal()  # `assignment` has changed
         self.eligible_at = get_monotonic_time()  # when a worker was last known to be eligible
         self.assignment_attempt_count = 0  # since the last success
-        self._is_assignment_valid = False
+        self.is_assignment_valid = False
 
     @property
     def routing(self) -> Routing | None:
         return self.assignment.placement.routing if self.assignment else None
 
     def is_assigned_to(self, worker_ids: set[str]) -> bool:
-        assignment = self.assignment if self._is_assignment_valid else None
+        assignment = self.assignment if self.is_assignment_valid else None
         return assignment is not None and assignment.placement.worker_ids == worker_ids
 
     async def wait_for_replacement(self) -> None:
@@ -56,20 +70,33 @@ class WorkerGroup:
 
         def is_routing_usable() -> bool:
             worker_ids = self.assignment.placement.worker_ids if self.assignment else ()
-            return bool(worker_ids) and all(map(self.pool.is_answering, worker_ids))
+            is_usable = bool(worker_ids) and all(map(self.pool.is_answering, worker_ids))
+            return is_usable or not self.is_active  # then another group serves the site
 
         await self.assignment_signal.wait_until(is_routing_usable, MAX_REPLY_DELAY_SECONDS)
 
     def may_copy_accumulators(self) -> bool:
-        machine_count = len({member.info.machine for member in self.pool.members.values()})
-        return self.assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS + machine_count
+        return self.assignment_attempt_count <= MAX_ASSIGNMENT_ATTEMPTS + self._count_machines()
+
+    def suspend_workers(self) -> None:
+        """Have the group count as lost, as long as another one serves."""
+        self.suspended_until, self.failure_count = get_monotonic_time() + SUSPENSION_SECONDS, 0
 
     @contextmanager
     def reassign_on_error(self) -> Iterator[None]:
         """Enclose commands whose failure leaves the state of a worker unknown."""
-        self._is_assignment_valid = False
-        yield
-        self._is_assignment_valid = True
+        try:
+            yield
+        except RequestError as error:
+            self.is_assignment_valid = False
+            self.failure_count += error.code is not ErrorCode.NO_QUORUM  # which affects all groups
+            if self.failure_count > 2 * MAX_ASSIGNMENT_ATTEMPTS + self._count_machines():
+                self.suspend_workers()
+            raise
+        self.is_assignment_valid = True
+
+    def _count_machines(self) -> int:
+        return len({member.info.machine for member in self.pool.members.values()})
 
     @contextmanager
     def open_batch(self, batch_id: SequenceId) -> Iterator[None]:

@@ -27,6 +27,10 @@ class Placement(Record):
     def get_weight(self, worker: WorkerInfo) -> float:
         return self.measured_weights.get(worker.worker_id, worker.weight)
 
+    @property
+    def group_name(self) -> str:
+        return self.workers[0].group_name
+
     @cached_property
     def worker_ids(self) -> frozenset[str]:
         return frozenset(worker.worker_id for worker in self.workers)

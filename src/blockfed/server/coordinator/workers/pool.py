@@ -20,6 +20,7 @@ from blockfed.protocol.workers import (
 from blockfed.server.coordinator.rules.failure_policy import (
     FIRST_SUSPENSION_SECONDS,
     MAX_SUSPENSION_SECONDS,
+    SUSPECT_SILENCE_RATIO,
     Evidence,
     Fault,
     Suspension,
@@ -143,6 +144,10 @@ class WorkerPool:
     def can_stage_update(self, worker: WorkerInfo) -> bool:
         return can_stage_update(worker, self.update_bytes)
 
+    def has_silent_member(self) -> bool:
+        min_seconds = SUSPECT_SILENCE_RATIO * self._timeout
+        return any(member.silent_seconds >= min_seconds for member in self.members.values())
+
     def is_answering(self, worker_id: str) -> bool:
         member = self.members.get(worker_id)
         return member is not None and not member.is_overdue(self._timeout)
@@ -151,14 +156,18 @@ class WorkerPool:
         self, worker_ids: Iterable[str], awaitable: Awaitable[Result]
     ) -> Result:
         """Return the result of `awaitable`, or raise once one of the workers is a suspect."""
-        members = list(filter(None, map(self.members.get, worker_ids)))
+        return await run_until_first(awaitable, self.raise_on_suspicion(list(worker_ids)))
 
-        async def raise_on_suspicion() -> NoReturn:
-            await self._suspects_changed.wait_until(lambda: any(m.is_suspect for m in members))
-            address = next(member.info.address for member in members if member.is_suspect)
-            raise RequestError(ErrorCode.UNREACHABLE, f"worker {address} does not answer")
+    async def raise_on_suspicion(self, worker_ids: Iterable[str]) -> NoReturn:
+        members = list(filter(None, map(self.members.get, sorted(worker_ids))))
+        await self._suspects_changed.wait_until(lambda: any(m.is_suspect for m in members))
+        address = next(member.info.address for member in members if member.is_suspect)
+        raise RequestError(ErrorCode.UNREACHABLE, f"worker {address} does not answer")
 
-        return await run_until_first(awaitable, raise_on_suspicion())
+    async def raise_when_empty(self) -> NoReturn:
+        for member in list(self.members.values()):
+            await member.lost.wait()
+        raise RequestError(ErrorCode.UNREACHABLE, "every worker of a group is lost")
 
     def list_crash_looping_nodes(self) -> list[str]:
         now = get_monotonic_time()

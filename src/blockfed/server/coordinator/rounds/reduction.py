@@ -1,0 +1,206 @@
+"""Adds the groups' sums at each chunk's root, and hands the new chunks to the other groups."""
+
+import asyncio
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.model.ledger import HoldReason
+from blockfed.model.manifest import StoredChunk
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.sites import Routing
+from blockfed.protocol.workers import (
+    DISTRIBUTE,
+    FINALIZE,
+    AccumulatorSource,
+    Distribute,
+    Finalize,
+    FinalizeReply,
+    RemoteSums,
+    WorkerInfo,
+)
+from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.rounds.commit import Candidate, build_round_version
+from blockfed.server.coordinator.rules.reduction import Link, list_root_candidates, select_root
+from blockfed.server.coordinator.rules.seal import RoundSnapshot
+from blockfed.server.coordinator.workers.group import Assignment
+
+LINK_FAILURE_LIFETIME_SECONDS = 1800  # each new attempt on a broken link delays a commit
+MAX_LINK_FAILURES_PER_ROUND = 2  # a link gets its second attempt only if every root has failed
+DISTRIBUTE_TIMEOUT_SECONDS = 3
+
+Assignments = Mapping[str, Assignment]  # by group name
+Roots = Mapping[int, str]  # by the index of a chunk that advances: a group name
+
+logger = logging.getLogger(__name__)
+
+
+class _LinkFailure(NamedTuple):
+    link: Link
+    source_id: str  # the worker whose sums could not be read
+    round_number: int
+    failed_at: float
+
+
+class Reducer:
+    def __init__(self, context: LeaderContext) -> None:
+        self._context = context
+        self._failures: list[_LinkFailure] = []
+
+    async def finalize_round(self, sealed: RoundSnapshot) -> Candidate:
+        """Have the workers compute the new chunks. No group may run a step meanwhile."""
+        context = self._context
+        assignments = {a.group.name: a for a in context.list_assignments()}
+        regions = {name: assignment.group.region for name, assignment in assignments.items()}
+        candidates = list_root_candidates(sealed, regions, self._count_failures(assignments))
+        excluded_blocks = [block for block, names in candidates.items() if not names]
+        sealed = sealed.hold_blocks(excluded_blocks, HoldReason.REGION_POLICY)
+        buffer_only_blocks = sealed.buffer_weights.keys() - sealed.parameter_weights.keys()
+        chunks = context.layout.get_trainable_chunks(sealed.buffer_weights, buffer_only_blocks)
+        roots = {chunk.index: select_root(candidates[chunk.block], chunk.index) for chunk in chunks}
+        context.set_activity("the workers to compute the new version")
+        replies = await run_all(
+            self._finalize_group(name, assignments, sealed, roots) for name in assignments
+        )
+        record = await build_round_version(context, sealed, [r for part in replies for r in part])
+        routing = _build_root_routing(assignments, roots)
+        root_ids = frozenset[str]().union(*(a.placement.worker_ids for a in assignments.values()))
+        if len(assignments) == 1:
+            return Candidate(record, routing, root_ids)
+        old, new = sealed.index_old_chunks(), record.manifest.index_chunks(context.layout)
+        changed = {index: new[index] for index in roots if new[index] != old[index]}
+        results = await run_all(
+            _distribute_chunks(context, a, changed, roots, routing) for a in assignments.values()
+        )
+        region_routings = {
+            assignment.group.region: assignment.placement.routing
+            for assignment, is_pinned in zip(assignments.values(), results, strict=True)
+            if is_pinned and assignment.group.region and len(set(regions.values())) > 1
+        }
+        return Candidate(record, routing, root_ids, region_routings)
+
+    async def _finalize_group(
+        self, name: str, assignments: Assignments, sealed: RoundSnapshot, roots: Roots
+    ) -> list[FinalizeReply]:
+        context, assignment = self._context, assignments[name]
+        placement, old_chunks = assignment.placement, sealed.index_old_chunks()
+        others = [other for other in assignments.values() if other is not assignment]
+        sequence_id = context.issue_sequence_id()
+
+        def build_command(worker_index: int, worker: WorkerInfo) -> Finalize:
+            indexes = placement.shards[worker_index]
+            root_indexes = tuple(index for index in indexes if roots.get(index) == name)
+            remote_sums = (_locate_sums(other, sealed, root_indexes) for other in others)
+            return Finalize(
+                sequence_id=sequence_id,
+                worker_id=worker.worker_id,
+                assignment_id=assignment.id,
+                owned_chunks={index: old_chunks[index] for index in indexes},
+                optimizers=sealed.settings.optimizers,
+                last_batch_ids=sealed.round.get_last_batch_ids(name),
+                total_weights=dict(sealed.buffer_weights),
+                parameter_weights=dict(sealed.parameter_weights),
+                step_encoding=context.state_store.encodings.step_encoding,
+                unmasking=sealed.unmasking,
+                root_indexes=root_indexes if others else None,
+                remote_sums=tuple(sums for sums in remote_sums if sums.sources),
+            )
+
+        # The workers may all have to read the model from one replica, or over one link.
+        size = context.layout.size * len(assignments)
+        try:
+            with assignment.group.reassign_on_error():
+                return await assignment.group.send_commands(
+                    placement.workers, FINALIZE, build_command, bytes_per_worker=size
+                )
+        except RequestError as error:
+            for other in others if error.code is ErrorCode.PEER_UNREACHABLE else ():
+                if error.node and error.node in other.placement.worker_ids:
+                    self._record_failure((name, other.group.name), error.node)
+            for other in others if error.code is ErrorCode.MISSING_STATE else ():
+                other.group.is_assignment_valid = False  # the missing sum may be that group's
+            raise
+
+    def _count_failures(self, assignments: Assignments) -> Counter[Link]:
+        """Also forget the old failures, and those that the loss of one worker explains."""
+        oldest_time = get_monotonic_time() - LINK_FAILURE_LIFETIME_SECONDS
+        self._failures = [
+            failure
+            for failure in self._failures
+            if failure.failed_at > oldest_time
+            and any(failure.source_id in a.placement.worker_ids for a in assignments.values())
+        ]
+        return Counter(failure.link for failure in self._failures)
+
+    def _record_failure(self, link: Link, source_id: str) -> None:
+        """Once no root avoids `link`, give up its group with fewer updates."""
+        open_round = self._context.state_store.round
+        self._failures.append(
+            _LinkFailure(link, source_id, open_round.number, get_monotonic_time())
+        )
+        count = sum((f.link, f.round_number) == (link, open_round.number) for f in self._failures)
+        if count >= MAX_LINK_FAILURES_PER_ROUND:
+            name = min(link, key=open_round.group_update_counts.__getitem__)
+            logger.warning("group %r is suspended: %r cannot read the sums of %r", name, *link)
+            self._context.groups[name].suspend_workers()
+
+
+def _locate_sums(source: Assignment, sealed: RoundSnapshot, indexes: Sequence[int]) -> RemoteSums:
+    """Return the owners in `source` of those chunks of `indexes` of which that group has a sum."""
+    last_batch_ids = sealed.round.get_last_batch_ids(source.group.name)
+    indexes_by_owner: dict[int, list[int]] = defaultdict(list)
+    for index in indexes:
+        if sealed.round.layout.chunks[index].block in last_batch_ids:
+            indexes_by_owner[source.placement.owners[index]].append(index)
+    sources = (
+        AccumulatorSource(worker=source.placement.workers[owner], chunk_indexes=tuple(owned))
+        for owner, owned in indexes_by_owner.items()
+    )
+    return RemoteSums(last_batch_ids=last_batch_ids, sources=tuple(sources))
+
+
+def _build_root_routing(assignments: Assignments, roots: Roots) -> Routing:
+    """Return a routing over the workers of all groups, in which each chunk's root owns it."""
+    routings = {name: assignment.placement.routing for name, assignment in assignments.items()}
+    offsets, worker_count, first_name = {}, 0, next(iter(routings))
+    for name, routing in routings.items():
+        offsets[name], worker_count = worker_count, worker_count + len(routing.addresses)
+    names = (roots.get(index, first_name) for index in range(len(routings[first_name].owners)))
+    return Routing(
+        addresses=tuple(address for r in routings.values() for address in r.addresses),
+        owners=tuple(offsets[name] + routings[name].owners[i] for i, name in enumerate(names)),
+    )
+
+
+async def _distribute_chunks(
+    context: LeaderContext,
+    assignment: Assignment,
+    chunks: Mapping[int, StoredChunk],
+    roots: Roots,
+    root_routing: Routing,
+) -> bool:
+    """Return whether every worker has pinned its chunks. If not, it later asks a replica."""
+    placement, sequence_id = assignment.placement, context.issue_sequence_id()
+
+    async def send_command(worker: WorkerInfo, indexes: Sequence[int]) -> bool:
+        command = Distribute(
+            sequence_id=sequence_id,
+            worker_id=worker.worker_id,
+            assignment_id=assignment.id,
+            new_chunks={
+                i: chunks[i] for i in indexes if i in chunks and roots[i] != assignment.group.name
+            },
+            root_routing=root_routing,
+        )
+        try:
+            await context.network.call(
+                worker.address, DISTRIBUTE, command, DISTRIBUTE_TIMEOUT_SECONDS
+            )
+        except RequestError as error:
+            logger.info("worker %s has not pinned the new chunks: %s", worker.address, error)
+            return False
+        return True
+
+    return all(await asyncio.gather(*map(send_command, placement.workers, placement.shards)))
