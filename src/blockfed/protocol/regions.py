@@ -25,7 +25,7 @@ class RegionChoice(Record):
 
 class RegionInfo(Record):
     name: Name
-    probe_addresses: tuple[Address, ...]  # of some assigned workers; empty while it is lost
+    probe_addresses: tuple[Address, ...]  # of some workers; empty while it is lost
     replica_names: tuple[str, ...]
 
 

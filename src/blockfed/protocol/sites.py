@@ -304,7 +304,7 @@ class VersionOffer(RoutingReply):
     # From protocol version 4, in place of `manifest_json` if `known_digest` is the parent's.
     manifest_delta: Annotated[str, OMIT_IF_EMPTY] = ""
     routing: Routing | None = None  # None: no worker is available
-    region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # of those with an assignment
+    region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # of those with a worker
     modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
     poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
     attestation: Attestation | None = None  # of the latest version

@@ -102,9 +102,10 @@ async def get_regions(context: LeaderContext, peer: Peer, _: Empty) -> RegionLis
     addresses: dict[str, dict[str, Address]] = {}  # by region, then by node
     for group in context.groups.values():
         if group.region:
-            routing = context.select_read_routing(group) if group.is_active else None
+            # Also before their first assignment, or a site would rank the regions without it.
+            members = sorted(group.pool.members.values(), key=lambda m: m.silent_seconds)
             by_node = addresses.setdefault(group.region, {})
-            by_node.update((a.node, a) for a in (routing.addresses if routing else ()))
+            by_node.update((m.info.address.node, m.info.address) for m in members)
     replica_regions = context.state_store.state.replica_regions.items()
     return RegionList(
         regions=tuple(
@@ -149,7 +150,8 @@ def choose_poll_seconds(site_count: int) -> float:
 
 
 def _list_region_names(context: LeaderContext) -> tuple[str, ...]:
-    return tuple(sorted({group.region for group in context.groups.values() if group.region}))
+    """Omit the lost regions, so that a site measures one when it returns."""
+    return tuple(sorted({g.region for g in context.groups.values() if g.region and g.pool.members}))
 
 
 def _check_ancestor(context: LeaderContext, seen: VersionId | None) -> None:

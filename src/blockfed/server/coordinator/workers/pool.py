@@ -12,6 +12,7 @@ from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.workers import (
     RECONCILE,
     AnyCommand,
+    Finalize,
     Fold,
     Reconcile,
     WorkerInfo,
@@ -211,7 +212,8 @@ class WorkerPool:
         )
         if any(isinstance(command, Fold) for command in commands):  # each has reached its backup
             self._link_history.record_success(latencies)
-        self._suspend_straggler(latencies)
+        if not any(isinstance(c, Finalize) and c.remote_sums for c in commands):
+            self._suspend_straggler(latencies)  # else another group may have caused the delay
         return replies
 
     async def send_command(
