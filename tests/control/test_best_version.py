@@ -42,11 +42,11 @@ def test_table_and_export_agree_on_the_best_version(cluster, client, tmp_path):
     assert result["digest"] == read_version_id(path).digest
     lines = run_command(cluster, "version", "compare", "accuracy").strip().splitlines()
     assert [" ".join(line.split()) for line in lines] == [
-        "version accuracy sites examples",
-        "1 0.3125 2 40",
-        "2 0.5625 2 40 best",
-        "3 0.4375 2 40",
-        "4 1 1 10 few sites",
+        "version accuracy sites examples worst site",
+        "1 0.3125 2 40 0.25 (other)",
+        "2 0.5625 2 40 0.5 (other) best",
+        "3 0.4375 2 40 0.375 (other)",
+        "4 1 1 10 1 (trainer) few sites",
     ]
     rows = json.loads(run_command(cluster, "version", "compare", "--json"))
     assert [row["is_best"] for row in rows["loss"] + rows["x"]] == [False] * 6

@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from playwright.sync_api import expect
 
-from blockfed import Client, UpdateRefusedError
+from blockfed import Client, UpdateRefusedError, report_error
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.membership import ADD_SITES, MAX_SITES_PER_REQUEST, SiteBatch, SiteRecord
 from blockfed.server.dashboard.sites import PAGE_SIZE
@@ -132,6 +132,39 @@ def test_a_refusal_has_a_remedy_and_omitted_metrics_have_a_notice(tmp_path, brow
 
         expect(page.locator("#omitted-curves")).to_contain_text("the 2 metrics")
         expect(locate_site(page, "anne")).not_to_contain_text("efused")
+
+
+def test_the_study_has_its_settings_end_and_worst_site(tmp_path, browser):
+    with create_cluster(tmp_path, 1) as cluster, open_dashboard(cluster, browser) as page:
+        sites, operator = list(map(cluster.enroll_site, ("anne", "bert"))), cluster.operator
+        cluster.close_round()
+        values = {"hyperparameters.items": MARKUP_NAME, "stopping.max_rounds": 9}
+        operator.change_settings(values | {"hyperparameters.rate": 0.25}, 60)
+        rate_cells = page.locator("#study tr", has_text="rate").locator("td")
+        expect(rate_cells).to_have_text(["none", "0.25"])
+        for site, value in zip(sites, (0.9, 0.07), strict=True):
+            submit_increment(site, {"trunk": 1})
+            with Client(site) as client:
+                client.report_evaluation(client.fetch_version(timeout=60), {"auc": value}, 10)
+        report_error(sites[1], MemoryError())
+
+        operator.finish_study(60)
+
+        expect(rate_cells).to_have_text(["0.25", ""])
+        expect(page.locator("#study")).to_contain_text(
+            "1 round counted of at most 9. The study finished by command"
+        )
+        expect(page.locator("#curves .legend")).to_contain_text("version 2: changed 'items'")
+        expect(locate_site(page, "bert")).to_contain_text("ended with MemoryError")
+        expect(page.locator("#site-card")).to_contain_text("1 needs attention")
+        expect(page.locator("#results")).to_contain_text("0.07 (bert)")
+        assert page.locator("img").count() == 0
+
+        operator.exclude_report("bert", 1, timeout=60)
+
+        expect(page.locator("#results")).to_contain_text("Excluded: every metric of bert")
+        expect(page.locator("#curves figcaption").first).to_have_text("auc (evaluation) 0.9")
+        assert_fits_phone(page)
 
 
 def test_curves_have_marks_and_many_holds_are_grouped(tmp_path, browser):

@@ -4,8 +4,15 @@ import asyncio
 
 import pytest
 
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.protocol import replicas
-from blockfed.protocol.evaluation import GET_EVALUATION, REPORT_EVALUATION
+from blockfed.protocol.control import SET_PINNED, PinRequest
+from blockfed.protocol.evaluation import (
+    GET_EVALUATION,
+    REPORT_EVALUATION,
+    REQUEST_EVALUATION,
+    EvaluationOrder,
+)
 from blockfed.protocol.operators import GET_LATEST, VersionNumber
 from blockfed.protocol.rpc import Empty, Role
 from blockfed.site.evaluation import build_evaluation_request
@@ -15,8 +22,11 @@ from tests.deterministic.network import SimulatedNetwork
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 
 
+@pytest.mark.parametrize("is_requested", [False, True], ids=["recent", "requested"])
 @pytest.mark.parametrize("crash_delay_seconds", [0, 3], ids=["before commit", "after commit"])
-def test_report_during_a_vote_counts_once_after_the_leader_crashes(crash_delay_seconds):
+def test_report_during_a_vote_counts_once_after_the_leader_crashes(
+    crash_delay_seconds, is_requested
+):
     async def scenario(simulation):
         await simulation.wait_for_progress()
         cluster, operator = simulation.cluster, connect_operator(simulation)
@@ -25,6 +35,13 @@ def test_report_during_a_vote_counts_once_after_the_leader_crashes(crash_delay_s
         site = LeaderClient(SimulatedNetwork(cluster.fabric, node), cluster.replica_addresses)
         version = await operator.call(GET_LATEST, Empty())
         is_voting = asyncio.Event()
+        if is_requested:
+            await operator.call(SET_PINNED, PinRequest(number=version.number, is_pinned=True))
+            last_number = version.number + MAX_REPORT_DELAY_ROUNDS
+            while (await operator.call(GET_LATEST, Empty())).number <= last_number:
+                await simulation.wait_for_progress()
+            order = EvaluationOrder(number=version.number, request_id="first")
+            await operator.call(REQUEST_EVALUATION, order)
 
         def delay_votes(name, is_reply, *_):
             if name == replicas.VOTE.path and not is_reply:

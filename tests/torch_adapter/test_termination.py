@@ -11,8 +11,8 @@ import pytest
 import torch
 from safetensors.torch import load_file
 
+from blockfed.client.background import run_in_background
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.background import run_in_background
 from blockfed.torch.loops.callback import ContinuousCallback
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.termination import EXIT_STATUS, termination

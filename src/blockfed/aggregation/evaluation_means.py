@@ -3,14 +3,18 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterable, Mapping
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 
 from blockfed.aggregation.norm_guard import CountLimit, compute_median, is_count_implausible
 from blockfed.model.evaluation import (
     MAX_METRICS_PER_VERSION,
+    MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
     Evaluations,
     MetricSummary,
+    ReportExclusion,
+    SiteResult,
+    SiteValue,
     Summaries,
 )
 from blockfed.model.metric_names import is_loss_metric, is_score_metric
@@ -48,22 +52,50 @@ def find_outlier_sites(metric_name: str, values: Mapping[str, float]) -> set[str
     return fraction_sites if median > MAX_SCALE_RATIO else set()
 
 
-def _summarize_metric(
+def _select_samples(
     name: str, reports: Collection[EvaluationReport], max_count_ratio: float
-) -> MetricSummary:
+) -> tuple[dict[str, tuple[float, int]], set[str]]:
+    """Return the value and the weight by site with a plausible count, and the outlier sites."""
     counts = [report.example_count for report in reports]
     limit = _compute_count_limit(counts, max_count_ratio)
-    largest_count = max(count for count in counts if count <= limit)
+    largest_count = max((count for count in counts if count <= limit), default=0)
     samples = {
         report.site: (report.metrics[name], int(min(report.example_count, limit)))
         for report in reports
         if not is_count_implausible(report.example_count, largest_count, 1, max_count_ratio)
     }
-    empty = MetricSummary(omitted_site_count=len(counts) - len(samples))
-    if outliers := find_outlier_sites(name, {site: value for site, (value, _) in samples.items()}):
+    return samples, find_outlier_sites(name, {site: value for site, (value, _) in samples.items()})
+
+
+def _summarize_metric(
+    name: str, reports: Collection[EvaluationReport], max_count_ratio: float
+) -> MetricSummary:
+    samples, outliers = _select_samples(name, reports, max_count_ratio)
+    empty = MetricSummary(omitted_site_count=len(reports) - len(samples))
+    if outliers:
         mean = empty.add_values(samples.values()).mean
         empty = empty.replace(outlier_sites=tuple(sorted(outliers)), mean_with_outliers=mean)
+    if values := [(value, site) for site, (value, _) in samples.items() if site not in outliers]:
+        lowest, highest = (SiteValue(site=site, value=x) for x, site in (min(values), max(values)))
+        empty = empty.replace(lowest=lowest, highest=highest)
     return empty.add_values(sample for site, sample in samples.items() if site not in outliers)
+
+
+def remove_excluded_values(
+    reports: Iterable[EvaluationReport], exclusions: Collection[ReportExclusion]
+) -> Iterator[EvaluationReport]:
+    sites = {exclusion.site for exclusion in exclusions}
+    for report in reports:
+        if report.site in sites:
+            metrics = {
+                name: value
+                for name, value in report.metrics.items()
+                if not any(
+                    x.has_value(report.site, report.version_number, name) for x in exclusions
+                )
+            }
+            report = report.replace(metrics=metrics)
+        yield report
 
 
 def summarize_reports(
@@ -75,24 +107,62 @@ def summarize_reports(
     return {name: _summarize_metric(name, groups[name], max_count_ratio) for name in names}
 
 
+def list_site_results(
+    reports: Collection[EvaluationReport],
+    max_count_ratio: float,
+    revoked_sites: Container[str],
+    exclusions: Collection[ReportExclusion],
+) -> list[SiteResult]:
+    """Return every value of the `reports` on one version, by metric and then by site."""
+    results = []
+    included = group_by_metric(
+        remove_excluded_values((r for r in reports if r.site not in revoked_sites), exclusions)
+    )
+    for name, group in sorted(group_by_metric(reports).items()):
+        samples, outliers = _select_samples(name, included.get(name, ()), max_count_ratio)
+        omissions: dict[str, str | None] = {
+            **{r.site: "revoked" if r.site in revoked_sites else "excluded" for r in group},
+            **{report.site: "example_count" for report in included.get(name, ())},
+            **{site: "scale" if site in outliers else None for site in samples},
+        }
+        results += [
+            SiteResult(
+                site=report.site,
+                metric=name,
+                value=report.metrics[name],
+                example_count=report.example_count,
+                omission=omissions[report.site],
+            )
+            for report in sorted(group, key=lambda report: report.site)
+        ]
+    return results
+
+
+def list_summarized_versions(reports: Iterable[EvaluationReport], ledger_number: int) -> list[int]:
+    numbers = {report.version_number for report in reports}
+    return sorted(n for n in numbers if ledger_number - n <= MAX_REPORT_DELAY_ROUNDS)
+
+
 def add_reports(
     evaluations: Evaluations,
     new_reports: Collection[EvaluationReport],
     committed_reports: Iterable[EvaluationReport],
     max_count_ratio: float,
     revoked_sites: Container[str] = (),
+    ledger_number: int = 0,
 ) -> Evaluations:
     """Return `evaluations` with `new_reports`, and with new means of the versions that they name.
 
-    `committed_reports` must include every earlier report on those versions.
+    `committed_reports` must include every earlier report on those versions. A version
+    beyond its own window, which only a request has reopened, gets no mean in the ledger.
     """
     reports_by_version = defaultdict(list)
     for report in (*committed_reports, *new_reports):
         reports_by_version[report.version_number].append(report)
     summaries = dict(evaluations.summaries)
-    for number in sorted({report.version_number for report in new_reports}):
+    for number in list_summarized_versions(new_reports, ledger_number):
         means = summarize_reports(reports_by_version[number], max_count_ratio, revoked_sites)
-        summaries[number] = {name: mean.remove_outlier_fields() for name, mean in means.items()}
+        summaries[number] = {name: mean.remove_site_fields() for name, mean in means.items()}
     return Evaluations(reports=tuple(new_reports), summaries=summaries)
 
 

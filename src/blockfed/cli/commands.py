@@ -62,6 +62,8 @@ COMMANDS = {
     "version list": "versions:list_versions",
     "version show": "versions:show_version",
     "version compare": "versions:compare_versions",
+    "version evaluate": "evaluation_requests:evaluate_version",
+    "version exclude-report": "evaluation_requests:exclude_report",
     "version export": "versions:export_version",
     "version rollback": "versions:roll_back",
     "version accept-loss": "recovery:accept_loss",

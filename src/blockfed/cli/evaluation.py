@@ -29,4 +29,7 @@ def report_evaluation(
         )
     with open_client(site_directory, timeout) as client:
         client.report_evaluation(version, metrics, example_counts, timeout=timeout)
+        for request in client.list_evaluation_requests(timeout):
+            if request.version_number == version.number:
+                client.finish_evaluation_request(request)
     print(f"Recorded the evaluation of version {version.number}.")

@@ -18,13 +18,14 @@ from blockfed.cli.output import (
     print_result,
     show_transfer,
 )
-from blockfed.client.reader import VersionReader
 from blockfed.client.version_cache import Version
+from blockfed.client.version_file import write_version_file
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import Schema
 from blockfed.site.client import Client
 from blockfed.site.dry_run import DryRun
 from blockfed.site.exchange import TrainedFile, read_base_version, write_base_file
+from blockfed.site.private_versions import SiteReader
 from blockfed.site.updates.block_changes import BlockChange, BlockClassifier
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
 
@@ -56,6 +57,15 @@ def fetch_version(
     name: Annotated[
         str | None, typer.Option(help="Fetch this named version. Training is not affected.")
     ] = None,
+    with_private: Annotated[
+        bool, typer.Option("--with-private", help="With --name: add this site's private blocks.")
+    ] = False,
+    is_requested: Annotated[
+        bool,
+        typer.Option(
+            "--requested", help="Fetch a version that the operator asks this site to evaluate."
+        ),
+    ] = False,
     site_blocks_only: Annotated[
         bool, typer.Option("--site-blocks-only", help="Omit the modalities that the site lacks.")
     ] = False,
@@ -63,15 +73,26 @@ def fetch_version(
     as_json: JsonOption = False,
 ) -> None:
     """Write the latest version's shared tensors as a safetensors file."""
-    if name is not None:
+    if with_private and name is None:
+        raise typer.BadParameter("it needs --name", param_hint="--with-private")
+    if is_requested:
+        if after is not None or name is not None:
+            raise typer.BadParameter("it excludes --after and --name", param_hint="--requested")
+        with open_client(site_directory, timeout) as client:
+            if not (requests := client.list_evaluation_requests(timeout)):
+                raise BlockfedError("this site has no unanswered request for an evaluation")
+            version = client.fetch_retained_version(
+                requests[0].version_number, site_blocks_only=site_blocks_only, timeout=timeout
+            )
+            write_version_file(output, client.get_schema(timeout), version)
+    elif name is not None:
         if after is not None or site_blocks_only:
             raise typer.BadParameter(
                 "it excludes --after and --site-blocks-only", param_hint="--name"
             )
-        with VersionReader(site_directory) as reader, show_transfer("Fetching") as on_progress:
-            version = reader.export_named_version(
-                output, name, timeout=timeout, on_progress=on_progress
-            )
+        with SiteReader(site_directory) as reader, show_transfer("Fetching") as on_progress:
+            export = reader.export_site_model if with_private else reader.export_named_version
+            version = export(output, name, timeout=timeout, on_progress=on_progress)
     else:
         with (
             open_client(site_directory, timeout) as client,

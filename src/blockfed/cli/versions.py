@@ -1,5 +1,6 @@
 """Commands on the history of versions."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -22,13 +23,15 @@ from blockfed.cli.output import (
     print_table,
     show_transfer,
 )
+from blockfed.cli.site_results import print_site_results
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import Direction
-from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries, format_site_values
 from blockfed.model.schema import format_names
 from blockfed.model.version import VersionRecord
 from blockfed.operator.evaluations import EvaluationRow
 from blockfed.operator.operator import Operator
+from blockfed.protocol.operators import ClusterStatus
 
 VersionArgument = Annotated[
     str | None, typer.Argument(help="A number or a name. Default: the latest.")
@@ -99,7 +102,7 @@ def show_version(
     }
     if as_json:
         print_json(
-            summary | {"blocks": blocks, "evaluation": evaluation, "updates": ledger.updates}
+            summary | {"blocks": blocks, **_describe_means(evaluation), "updates": ledger.updates}
         )
         return
     console.print(f"Version {number}, created {summary['created_at']}, digest {record.digest}")
@@ -124,9 +127,15 @@ def show_version(
         print_table(("metric", "mean"), ((k, f"{v:.6g}") for k, v in ledger.metrics.items()))
     if evaluation:
         print_table(
-            ("evaluation at the sites", "mean", "sites", "examples"),
+            ("evaluation at the sites", "mean", "sites", "examples", "worst site"),
             (
-                (name, f"{metric.mean:.6g}", metric.site_count, metric.example_count)
+                (
+                    name,
+                    f"{metric.mean:.6g}",
+                    metric.site_count,
+                    metric.example_count,
+                    format_site_values(metric.list_worst_sites(name)),
+                )
                 for name, metric in evaluation.items()
             ),
         )
@@ -147,6 +156,17 @@ def compare_versions(
         int, typer.Option(min=0, help="How many of the newest versions, besides the retained ones.")
     ] = MAX_REPORT_DELAY_ROUNDS,
     direction: DirectionOption = None,
+    by_site: Annotated[
+        bool, typer.Option("--by-site", help="Show each site's values, the worst site first.")
+    ] = False,
+    versions: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--version",
+            help="For --by-site: a number or a name. Repeatable. Default: the named, requested, "
+            "best and newest versions.",
+        ),
+    ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
@@ -154,14 +174,26 @@ def compare_versions(
     """Show each metric's evaluation at the sites by version, and mark the best version."""
     if direction and not metrics:
         raise ConfigurationError("--direction needs the names of the metrics that it applies to")
+    if versions and not by_site:
+        raise ConfigurationError("--version needs --by-site")
     with Operator(directory) as operator:
-        table = operator.compare_versions(limit, timeout)
-    rows = {name: table.list_rows(name, direction) for name in metrics or table.metric_names}
+        numbers, rows = {resolve_version(operator, x, timeout) or 0 for x in versions or ()}, {}
+        if not numbers:
+            table = operator.compare_versions(limit, timeout)
+            rows = {
+                name: table.list_rows(name, direction) for name in metrics or table.metric_names
+            }
+        if by_site:
+            numbers = numbers or _select_versions(operator.get_status(timeout), rows.values())
+            results = {n: operator.get_site_results(n, timeout) for n in sorted(numbers)}
+            print_site_results(results, metrics, direction, as_json)
+            return
     if as_json or not rows:
         print_result(rows, "No site has reported an evaluation of these versions.", as_json)
         return
     for name in rows:
-        print_table(("version", name, "sites", "examples", ""), map(_format_evaluation, rows[name]))
+        headers = "version", name, "sites", "examples", "worst site", ""
+        print_table(headers, map(_format_evaluation, rows[name]))
         console.print()
 
 
@@ -201,7 +233,9 @@ def export_version(
             f"\nIts {best} is {summary.mean:.6g}, over {summary.site_count} sites and "
             f"{summary.example_count:,} examples."
         )
-    result = {"version_number": number, "digest": digest, "path": path, "evaluation": evaluation}
+    result = {"version_number": number, "digest": digest, "path": path} | _describe_means(
+        evaluation
+    )
     print_result(result | {"untrained_blocks": untrained_blocks}, text, as_json)
 
 
@@ -247,6 +281,13 @@ def resolve_version(operator: Operator, text: str | None, timeout: float | None)
     return int(text) if text.isdecimal() else operator.resolve_version_name(text, timeout)
 
 
+def _describe_means(summaries: Summaries) -> dict[str, Any]:
+    return {
+        "evaluation": {k: v.replace(lowest=None, highest=None) for k, v in summaries.items()},
+        "worst_sites": {name: item.list_worst_sites(name) for name, item in summaries.items()},
+    }
+
+
 def _format_evaluation(row: EvaluationRow) -> tuple[object, ...]:
     notes = {
         "best": row.is_best,
@@ -257,7 +298,15 @@ def _format_evaluation(row: EvaluationRow) -> tuple[object, ...]:
         "deleted": not row.is_retained,
     }
     text = ", ".join(note for note, applies in notes.items() if applies)
-    return row.version_number, f"{row.mean:.6g}", row.site_count, row.example_count, text
+    worst = format_site_values(row.worst_sites)
+    return row.version_number, f"{row.mean:.6g}", row.site_count, row.example_count, worst, text
+
+
+def _select_versions(status: ClusterStatus, series: Iterable[list[EvaluationRow]]) -> set[int]:
+    numbers = {*status.version_names.values(), *status.requested_versions}
+    for rows in series:
+        numbers.update(row.version_number for row in rows if row.is_best or row in rows[-2:])
+    return numbers
 
 
 def _summarize_version(record: VersionRecord) -> dict[str, Any]:

@@ -41,6 +41,27 @@ class VersionReader(Session):
         """Return every shared block of the version `name`, however old it is."""
         return self._download_named_version(name, self.directory, timeout, on_progress)[0]
 
+    def fetch_retained_version(
+        self,
+        number: int,
+        *,
+        site_blocks_only: bool = False,
+        with_frozen_base: bool = True,
+        timeout: float | None = None,
+    ) -> Version:
+        """Like `fetch_named_version`, for any retained version."""
+        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
+        arguments = (
+            profile,
+            self.directory,
+            number,
+            timeout,
+            None,
+            site_blocks_only,
+            with_frozen_base,
+        )
+        return self._download_version(*arguments)[0]
+
     def export_named_version(
         self,
         path: str | Path,
@@ -93,7 +114,14 @@ class VersionReader(Session):
         number: int | None,
         timeout: float | None,
         on_progress: ProgressCallback | None,
+        site_blocks_only: bool = False,
+        with_frozen_base: bool = True,
     ) -> tuple[Version, Layout]:
+        def select_blocks(layout: Layout) -> list[str]:
+            if site_blocks_only:
+                return layout.get_permitted_blocks(profile.modalities)
+            return list(layout.blocks)
+
         with contextlib.ExitStack() as stack:
             directory = stack.enter_context(create_temporary_directory(parent_directory))
             while number is None:  # a slow export that followed the latest version might never end
@@ -104,11 +132,13 @@ class VersionReader(Session):
             cache = VersionCache(directory, profile.layout)
             stack.callback(cache.close_files)  # NFS cannot remove a directory with an open file
             fetch = VersionFetcher(self._leader, profile).fetch_version(
-                cache, lambda layout: layout.blocks, number=number, on_progress=on_progress
+                cache, select_blocks, number=number, on_progress=on_progress
             )
             version_id, manifest = self.run_coroutine(fetch, timeout)
             layout = profile.layout.select_extensions(manifest.extensions)
-            version = cache.open_version(version_id, manifest, list(layout.blocks))
+            version = cache.open_version(version_id, manifest, select_blocks(layout))
             version = replace(version, file=None)  # closes the file before the directory's removal
+        if not with_frozen_base:
+            return version, layout
         reader = FrozenBaseReader(self._leader, layout.schema, None)
         return self.run_coroutine(reader.complete_version(version), timeout), layout

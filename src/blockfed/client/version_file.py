@@ -4,8 +4,8 @@ from pathlib import Path
 
 from blockfed.client.derived_buffers import recompute_arrays
 from blockfed.client.version_cache import Version
-from blockfed.model.schema import Schema
-from blockfed.storage.model_file import write_safetensors
+from blockfed.model.schema import Schema, TensorHeader
+from blockfed.storage.model_file import ModelFile, write_safetensors
 
 BASE_VERSION_KEY = "blockfed.base_version"
 
@@ -14,9 +14,13 @@ def build_version_metadata(version: Version) -> dict[str, str]:
     return {BASE_VERSION_KEY: version.id.model_dump_json()}
 
 
-def write_version_file(path: Path, schema: Schema, version: Version) -> None:
+def write_version_file(
+    path: Path, schema: Schema, version: Version, private_file: ModelFile | None = None
+) -> None:
     """Write the tensors of `version`, with its number and digest in the file's metadata."""
-    headers = {name: schema.tensors[name] for name in version.tensors}
-    metadata = schema.file_metadata | build_version_metadata(version)
-    arrays = recompute_arrays(version.tensors, schema.file_metadata)
+    headers: dict[str, TensorHeader] = {name: schema.tensors[name] for name in version.tensors}
+    metadata, arrays = schema.file_metadata | build_version_metadata(version), version.tensors
+    if private_file:
+        headers, arrays = private_file.headers | headers, {**private_file, **arrays}
+    arrays = recompute_arrays(arrays, schema.file_metadata)
     write_safetensors(path, headers, arrays.__getitem__, metadata)

@@ -4,9 +4,10 @@ from collections.abc import Iterable
 from functools import cached_property
 from typing import Annotated, Self
 
-from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Record
+from blockfed.model.metric_names import list_directions
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Count, Name, Record
 
-EVALUATION_WINDOW = 32  # only this many of the latest versions accept reports
+EVALUATION_WINDOW = 32  # this many of the latest versions accept reports without a request
 # A report can arrive after the next ledger was built, and then waits for the one after it.
 MAX_REPORT_DELAY_ROUNDS = EVALUATION_WINDOW + 1
 MAX_METRICS_PER_VERSION = 256  # that have a mean; the reports on any others are only recorded
@@ -30,15 +31,68 @@ class EvaluationReport(Record):
         return len(self.encode())
 
 
+class RequestedEvaluation(Record):
+    """An operator's request, which lets a version accept reports for a further window."""
+
+    request_id: Name
+    version_number: int
+    after: int  # the latest version at the time of the request
+    is_cancelled: Annotated[bool, OMIT_IF_EMPTY] = False  # a restore lacked the version
+
+    def is_open(self, latest_number: int) -> bool:
+        return not self.is_cancelled and latest_number - self.after < EVALUATION_WINDOW
+
+
+class ReportExclusion(Record):
+    """The reports of one site that no mean includes. The ledgers still have them."""
+
+    site: Name
+    first_version: Count
+    last_version: Count
+    metric: str | None = None  # None: every metric
+
+    def has_version(self, number: int) -> bool:
+        return self.first_version <= number <= self.last_version
+
+    def has_value(self, site: str, number: int, metric: str | None) -> bool:
+        return site == self.site and self.has_version(number) and self.metric in (None, metric)
+
+
+class SiteResult(Record):
+    """One site's value of one metric of a version."""
+
+    site: str
+    metric: str
+    value: float
+    example_count: int
+    # Why the mean omits it: "excluded", "revoked", "scale" or "example_count".
+    omission: str | None = None
+
+
+class SiteValue(Record):
+    site: str
+    value: float
+
+
 class MetricSummary(Record):
     mean: float = 0  # weighted by example count; an inflated count is limited
     example_count: int = 0
     site_count: int = 0
     # Reports with an implausible count, which are not in the other fields. From feature level 3.
     omitted_site_count: Annotated[int, OMIT_IF_EMPTY] = 0
-    # Sites whose value has another scale, and the mean with them. Neither is stored in a ledger.
+    # No ledger stores the remaining fields.
+    # Sites whose value has another scale, and the mean with them.
     outlier_sites: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
     mean_with_outliers: Annotated[float | None, OMIT_IF_NONE] = None
+    # The extremes of the values in `mean`. None if a ledger with reports is lost.
+    lowest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
+    highest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
+
+    def list_worst_sites(self, metric_name: str, direction: str | None = None) -> list[SiteValue]:
+        """Return the worst site, or both extremes if the metric's direction is unknown."""
+        signs = {"max": (1,), "min": (-1,)}.get(direction or "") or list_directions(metric_name)
+        extremes = (self.lowest if sign > 0 else self.highest for sign in signs)
+        return list(dict.fromkeys(filter(None, extremes)))
 
     def add_values(self, samples: Iterable[tuple[float, int]]) -> Self:
         """Return the summary with one more site for each value and example count."""
@@ -49,8 +103,14 @@ class MetricSummary(Record):
             mean = mean * (1 - share) + value * share
         return self.replace(mean=mean, example_count=total_count, site_count=site_count)
 
-    def remove_outlier_fields(self) -> Self:
-        return self.replace(outlier_sites=(), mean_with_outliers=None)
+    def remove_site_fields(self) -> Self:
+        return self.replace(outlier_sites=(), mean_with_outliers=None, lowest=None, highest=None)
+
+    def remove_site_names(self) -> Self:
+        return self.remove_site_fields().replace(
+            lowest=self.lowest and self.lowest.replace(site=""),
+            highest=self.highest and self.highest.replace(site=""),
+        )
 
 
 Summaries = dict[str, MetricSummary]  # by metric name
@@ -75,3 +135,7 @@ class Evaluations(Record):
             if number - version <= MAX_REPORT_DELAY_ROUNDS
         }
         return type(self)(summaries=summaries)
+
+
+def format_site_values(values: Iterable[SiteValue]) -> str:
+    return " to ".join(f"{x.value:.4g} ({x.site})" if x.site else f"{x.value:.4g}" for x in values)

@@ -12,7 +12,7 @@ from blockfed.model.best_versions import (
     resolve_sign,
     select_comparable,
 )
-from blockfed.model.evaluation import Summaries
+from blockfed.model.evaluation import SiteValue, Summaries
 from blockfed.model.metric_names import is_loss_metric, list_directions
 from blockfed.model.schema import format_names
 
@@ -32,6 +32,7 @@ class EvaluationRow:
     outlier_sites: tuple[str, ...] = ()  # omitted, because their values have another scale
     mean_with_outliers: float | None = None
     is_discarded: bool = False  # by a rollback
+    worst_sites: tuple[SiteValue, ...] = ()  # both extremes if the direction is unknown
 
 
 @dataclass(frozen=True)
@@ -58,7 +59,8 @@ class EvaluationTable:
         return [
             EvaluationRow(
                 version_number=number,
-                **dict(summary),
+                **{k: v for k, v in summary if k not in ("lowest", "highest")},
+                worst_sites=tuple(summary.list_worst_sites(metric_name, direction)),
                 is_comparable=number in comparable or number in self.discarded_versions,
                 is_retained=number in self.retained_versions,
                 is_discarded=number in self.discarded_versions,

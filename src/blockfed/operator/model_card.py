@@ -9,7 +9,7 @@ from datetime import UTC, datetime
 
 from pydantic import JsonValue
 
-from blockfed.model.evaluation import Summaries
+from blockfed.model.evaluation import Summaries, format_site_values
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.operator.lineage import list_counted_updates, list_untrained_blocks, walk_lineage
@@ -72,12 +72,19 @@ class ModelCard:
     untrained_blocks: list[str] = field(default_factory=list)  # with their initial parameters
     hyperparameters: list[HyperparameterRange] = field(default_factory=list)  # oldest first
     scripts: list[ScriptSummary] = field(default_factory=list)
+    excluded_report_counts: dict[str, int] = field(default_factory=dict)  # by metric
 
     def render_markdown(self) -> str:
         created = f"{datetime.fromtimestamp(self.created_at, UTC):%F %T} UTC"
         identity = self.number, ", ".join(self.names), created, self.digest
         metrics = [
-            (name, f"{m.mean:.6g}", m.site_count, m.example_count)
+            (
+                name,
+                f"{m.mean:.6g}",
+                m.site_count,
+                m.example_count,
+                format_site_values(m.list_worst_sites(name)),
+            )
             for name, m in self.evaluation.items()
         ]
         parts = [
@@ -85,7 +92,7 @@ class ModelCard:
             _render_table(("Version", "Names", "Created", "Digest"), [identity]),
             "## Evaluation",
             "Each mean is weighted by the examples that the sites reported.",
-            _render_table(("Metric", "Mean", "Sites", "Examples"), metrics),
+            _render_table(("Metric", "Mean", "Sites", "Examples", "Worst site"), metrics),
             "## Lineage",
             "The values descend from these versions. Rollbacks discarded any others.",
             _render_table(("From", "To", "Restores"), map(astuple, self.lineage)),
@@ -126,6 +133,10 @@ class ModelCard:
                 ),
             ),
         ]
+        if self.excluded_report_counts:
+            counts = ", ".join(f"{n} of {name}" for name, n in self.excluded_report_counts.items())
+            text = f"The operator has excluded reports: {_escape_text(counts)}."
+            parts.insert(parts.index("## Lineage"), text)
         if self.untrained_blocks:
             names = _escape_text(", ".join(self.untrained_blocks))
             parts.insert(
@@ -195,14 +206,17 @@ def build_model_card(
             entry.revision, first_versions[name], *totals, contributors, entry.round_count
         )
 
+    has_exclusion = any(exclusion.has_version(number) for exclusion in status.report_exclusions)
+    results = operator.get_site_results(number, timeout) if has_exclusion else []
     return ModelCard(
+        excluded_report_counts=dict(Counter(x.metric for x in results if x.omission == "excluded")),
         federation=status.federation,
         number=number,
         digest=newest.digest,
         names=sorted(name for name, n in status.version_names.items() if n == number),
         created_at=newest.manifest.created_at,
         evaluation={
-            name: summary if has_site_names else summary.remove_outlier_fields()
+            name: summary if has_site_names else summary.remove_site_names()
             for name, summary in operator.get_evaluation(number, timeout).items()
         },
         lineage=ranges[::-1],

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from datetime import timedelta
@@ -20,7 +21,7 @@ from blockfed.model.best_versions import (
     Direction,
 )
 from blockfed.model.config import Settings
-from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, ReportExclusion
 from blockfed.model.ledger import Action
 from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
@@ -44,6 +45,12 @@ from blockfed.protocol.control import (
     PauseRequest,
     PinRequest,
     SettingsChange,
+)
+from blockfed.protocol.evaluation import (
+    REQUEST_EVALUATION,
+    SET_EXCLUDED,
+    EvaluationOrder,
+    ExclusionChange,
 )
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.operators import (
@@ -143,6 +150,33 @@ class Operator(OperatorSession):
         evaluated_numbers = [number for number in numbers if summaries[number]]
         discarded = lineage.find_discarded_versions(self, status, evaluated_numbers, timeout)
         return EvaluationTable(summaries, retained, discarded)
+
+    def request_evaluation(self, number: int, timeout: float | None = None) -> None:
+        """Ask every site to evaluate a retained version. `get_site_results` has the answers."""
+        order = EvaluationOrder(number=number, request_id=secrets.token_hex(8))
+        self.call(REQUEST_EVALUATION, order, timeout)
+
+    def exclude_report(
+        self,
+        site_name: str,
+        number: int,
+        metric_name: str | None = None,
+        *,
+        first_number: int | None = None,
+        undo: bool = False,
+        timeout: float | None = None,
+    ) -> None:
+        """Omit a site's evaluation of version `number`, and of those from `first_number` on.
+
+        It applies to every mean and choice of a version. Without `metric_name`, to every metric.
+        """
+        exclusion = ReportExclusion.model_construct(  # the leader validates it
+            site=site_name,
+            first_version=number if first_number is None else first_number,
+            last_version=number,
+            metric=metric_name,
+        )
+        self.call(SET_EXCLUDED, ExclusionChange(exclusion=exclusion, is_excluded=not undo), timeout)
 
     def find_best_version(
         self,

@@ -10,13 +10,13 @@ from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.fetch import fetch_profile
 from blockfed.client.reader import VersionReader
 from blockfed.concurrency import get_monotonic_time
-from blockfed.model.evaluation import Summaries
+from blockfed.model.evaluation import SiteResult, Summaries
 from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import membership, operators
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION
+from blockfed.protocol.evaluation import GET_EVALUATION, GET_SITE_RESULTS
 from blockfed.protocol.operators import (
     ClusterStatus,
     VersionNumber,
@@ -119,6 +119,10 @@ class OperatorSession(VersionReader):
     def get_evaluation(self, number: int, timeout: float | None = None) -> Summaries:
         """Return each metric's mean, site count and example count for a version."""
         return self.call(GET_EVALUATION, VersionNumber(number=number), timeout).metrics
+
+    def get_site_results(self, number: int, timeout: float | None = None) -> list[SiteResult]:
+        """Return each site's value of each metric for a version, also those that no mean has."""
+        return list(self.call(GET_SITE_RESULTS, VersionNumber(number=number), timeout).results)
 
     def get_registry(self, timeout: float | None = None) -> membership.Registry:
         """Return the invited, enrolled and revoked sites, and the model's modalities."""

@@ -4,11 +4,17 @@ from typing import Annotated, Self
 
 from pydantic import Field, FiniteFloat, model_validator
 
-from blockfed.model.evaluation import MAX_METRICS_PER_SITE, MetricSummary
+from blockfed.model.evaluation import (
+    MAX_METRICS_PER_SITE,
+    MetricSummary,
+    ReportExclusion,
+    SiteResult,
+    Summaries,
+)
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import PositiveCount, Record
+from blockfed.model.record import Name, PositiveCount, Record
 from blockfed.protocol.operators import VersionNumber
-from blockfed.protocol.rpc import Call, Role
+from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Label, Refusal
 
 ExampleCount = Annotated[PositiveCount, Field(le=MAX_EXAMPLE_COUNT)]
@@ -38,5 +44,29 @@ class EvaluationSummary(Record):
     metrics: dict[str, MetricSummary]
 
 
+class SiteResults(Record):
+    results: tuple[SiteResult, ...]
+
+
+class EvaluationOrder(VersionNumber):
+    request_id: Name  # identifies a retry
+
+
+class ExclusionChange(Record):
+    exclusion: ReportExclusion
+    is_excluded: bool
+
+
+class EvaluationOverview(Record):
+    summaries: dict[int, Summaries] = {}  # by version that is retained or recent
+
+
 REPORT_EVALUATION = Call("/v1/evaluation/report", {Role.SITE}, EvaluationRequest, EvaluationReceipt)
 GET_EVALUATION = Call("/v1/evaluation/get", {Role.OPERATOR}, VersionNumber, EvaluationSummary)
+# From feature level 4.
+GET_SITE_RESULTS = Call("/v1/evaluation/sites", {Role.OPERATOR}, VersionNumber, SiteResults)
+REQUEST_EVALUATION = Call("/v1/evaluation/request", {Role.OPERATOR}, EvaluationOrder, Empty)
+SET_EXCLUDED = Call("/v1/evaluation/exclude", {Role.OPERATOR}, ExclusionChange, Empty)
+GET_EVALUATION_OVERVIEW = Call(
+    "/v1/evaluation/overview", {Role.OPERATOR, Role.REPLICA}, Empty, EvaluationOverview
+)

@@ -1,6 +1,7 @@
 """What an operator exchanges with the coordinator."""
 
 from blockfed.model.config import Settings
+from blockfed.model.evaluation import ReportExclusion
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Count, Record
@@ -55,6 +56,8 @@ class ClusterStatus(Record):
     pinned_versions: tuple[int, ...] = ()
     version_names: dict[str, int] = {}
     best_versions: tuple[int, ...] = ()
+    requested_versions: tuple[int, ...] = ()  # with an open request for an evaluation
+    report_exclusions: tuple[ReportExclusion, ...] = ()
     rollbacks: RollbackIndex | None = None  # None until the leader has found every one
     seconds_to_deadline: float
     waiting_for: str | None = None  # what the commit waits for; None until the round is due

@@ -1,8 +1,11 @@
 """What a site learns about the open round, to schedule its update."""
 
+from typing import Annotated
+
 from pydantic import FiniteFloat, StrictInt
 
-from blockfed.model.record import Count, PositiveNumber, Record
+from blockfed.model.evaluation import RequestedEvaluation
+from blockfed.model.record import OMIT_IF_EMPTY, Count, PositiveNumber, Record
 from blockfed.protocol.rpc import Call, Role
 from blockfed.protocol.sites import POLL_SECONDS, PollSeconds
 
@@ -24,6 +27,7 @@ class RoundStatus(Record):
     max_local_epochs: dict[str, PositiveNumber] = {}  # by block, if it has a limit
     ingest_seconds: FiniteFloat = 0  # that the workers need to receive every site's update
     is_finished: bool = False  # implies `is_paused`, which is all that a site of 0.3.1 reads
+    evaluation_requests: Annotated[tuple[RequestedEvaluation, ...], OMIT_IF_EMPTY] = ()  # open ones
 
 
 GET_ROUND = Call("/v1/round", {Role.SITE, Role.OPERATOR}, RoundRequest, RoundStatus)

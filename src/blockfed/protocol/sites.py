@@ -316,6 +316,8 @@ class VersionOffer(RoutingReply):
 
 class VersionNames(Record):
     numbers: dict[str, int]  # by name
+    # Those that a site should keep private blocks for first. None from a server of 0.3.1.
+    retained_numbers: Annotated[tuple[int, ...] | None, OMIT_IF_EMPTY] = None
 
 
 class ChunkRequest(Record):

@@ -16,17 +16,22 @@ from numpy.typing import NDArray
 
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.progress import ProgressCallback
-from blockfed.client.reader import VersionReader
 from blockfed.client.session import RENEWAL_GRACE_SECONDS, Session
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.version_cache import Version
+from blockfed.model.evaluation import RequestedEvaluation
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
 from blockfed.protocol.sites import Outcome
-from blockfed.site.evaluation import build_evaluation_request
+from blockfed.site.evaluation import (
+    build_evaluation_request,
+    list_unanswered_requests,
+    record_answer,
+)
 from blockfed.site.exit_hook import exit_handlers
 from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.private_versions import SiteReader
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
 from blockfed.site.submission.delivery import PendingUpdate
@@ -72,7 +77,7 @@ class Submission:
         )
 
 
-class Client(VersionReader):
+class Client(SiteReader):
     """Every call retries through outages, for `timeout` seconds in all or else without limit.
 
     Opening a client resumes the updates that an earlier process left in the site's outbox.
@@ -348,6 +353,17 @@ class Client(VersionReader):
         version_id = version if isinstance(version, VersionId) else version.id
         request = build_evaluation_request(version_id, metrics, example_count)
         self.run_coroutine(self._site.report_evaluation(request), timeout)
+
+    def list_evaluation_requests(self, timeout: float | None = None) -> list[RequestedEvaluation]:
+        """Return the operator's open requests that this site has not answered.
+
+        Pass each one's `version_number` to `fetch_retained_version`, and report an evaluation.
+        """
+        return list_unanswered_requests(self.directory, self.get_round_info(timeout).status)
+
+    def finish_evaluation_request(self, request: RequestedEvaluation) -> None:
+        """Record in the site directory that `request` is answered."""
+        record_answer(self.directory, request)
 
     def _cancel_lock_waits(self) -> None:
         """The interpreter joins the pool's threads. This repeats, because updates are retried."""

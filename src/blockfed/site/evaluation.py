@@ -1,14 +1,33 @@
-"""Builds a site's evaluation report from the caller's values."""
+"""Builds a site's evaluation reports, and records which requests for one it has answered."""
 
 from collections.abc import Mapping
+from pathlib import Path
 
 from pydantic import ValidationError
 
 from blockfed.errors import BlockfedError
+from blockfed.model.evaluation import RequestedEvaluation
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
 from blockfed.protocol.evaluation import EvaluationRequest
+from blockfed.protocol.rounds import RoundStatus
 from blockfed.site.updates.counts import validate_count
+
+ANSWERED_FILE_NAME = "answered-requests"  # one ID on each line
+
+
+def list_unanswered_requests(
+    site_directory: Path, status: RoundStatus
+) -> list[RequestedEvaluation]:
+    path = site_directory / ANSWERED_FILE_NAME
+    answered_ids = path.read_bytes().split() if path.exists() else []
+    return [r for r in status.evaluation_requests if r.request_id.encode() not in answered_ids]
+
+
+def record_answer(site_directory: Path, request: RequestedEvaluation) -> None:
+    """It is not synced, because a lost line only repeats an evaluation."""
+    with (site_directory / ANSWERED_FILE_NAME).open("a") as file:
+        file.write(f"{request.request_id}\n")
 
 
 def build_evaluation_request(

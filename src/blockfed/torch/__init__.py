@@ -5,6 +5,7 @@ from blockfed.torch.dry_run import preview_update
 from blockfed.torch.initial_model import write_initial_model
 from blockfed.torch.loops.continuous import ContinuousSite, join_continuously
 from blockfed.torch.loops.federation import TrainingRound, join_federation
+from blockfed.torch.loops.requested_versions import RequestedVersion
 from blockfed.torch.module.binding import ModelMismatchError
 from blockfed.torch.optim.weight_copies import register_load_hook
 from blockfed.torch.stale_weights.revert_check import StaleWeightsError
@@ -14,6 +15,7 @@ __all__ = [
     "AmbiguousTrainingError",
     "ContinuousSite",
     "ModelMismatchError",
+    "RequestedVersion",
     "StaleWeightsError",
     "TrainingRound",
     "join_continuously",

@@ -8,7 +8,7 @@ import shutil
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
-from blockfed.aggregation.evaluation_means import add_reports
+from blockfed.aggregation.evaluation_means import add_reports, list_summarized_versions
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import EvaluationReport, Evaluations
 from blockfed.model.schema import format_names
@@ -207,15 +207,18 @@ def _build_evaluations(
         record = source.read_version(number)
         reports = record.ledger.evaluations.list_new_reports(reports) if record else []
     committed_reports = list[EvaluationReport]()
-    first_number = min((report.version_number + 1 for report in reports), default=next_number)
-    for number in range(first_number, next_number):
+    first_number = min(list_summarized_versions(reports, next_number), default=next_number)
+    for number in range(first_number + 1, next_number):
         if record := source.read_version(number):
             committed_reports += record.ledger.evaluations.reports
         else:  # new means of the earlier versions would omit this ledger's reports
-            reports = [report for report in reports if report.version_number >= number]
+            reports = [
+                report for report in reports if not first_number <= report.version_number < number
+            ]
     return add_reports(
         restored.ledger.evaluations.build_successor(next_number),
         reports,
         committed_reports,
         state.settings.rounds.max_count_ratio,
+        ledger_number=next_number,
     )

@@ -5,10 +5,13 @@ import logging
 from collections.abc import Iterable
 from typing import Any
 
+from blockfed.model.evaluation import RequestedEvaluation
+from blockfed.model.evaluation_changes import EVALUATE_COMMAND, EXCLUDE_COMMAND
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.control import Snapshot
+from blockfed.protocol.evaluation import ExclusionChange
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.security.authority import generate_credential_id
 from blockfed.server.cluster.restore_source import RestoreSource
@@ -109,6 +112,13 @@ class ActionReplay:
             state = state.mark_lost_versions(arguments["highest_number"])
         elif command in (FINISH_COMMAND, RESUME_COMMAND):
             state = state.set_finished(command == FINISH_COMMAND)
+        elif command == EVALUATE_COMMAND:
+            request = RequestedEvaluation.model_validate(arguments)
+            state = state.replace(evaluation_changes=state.evaluation_changes.add_request(request))
+        elif command == EXCLUDE_COMMAND:
+            change = ExclusionChange.model_validate(arguments)
+            changes = state.evaluation_changes.set_excluded(change.exclusion, change.is_excluded)
+            state = state.replace(evaluation_changes=changes)
         elif command == CAPACITY_COMMAND:
             capacity = WeightCapacity(value=arguments["weight_capacity"])
             self.changed_values[WEIGHT_CAPACITY_KEY] = capacity.model_dump_json()

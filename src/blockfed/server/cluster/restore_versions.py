@@ -107,7 +107,12 @@ class VersionCopy:
         daily_versions = {day: n for n, day in sorted(self._days.items())[::-1] if n in numbers}
         daily_versions |= {day: n for day, n in state.daily_versions.items() if n in numbers}
         kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
+        requests = tuple(  # an open request would retain a version without chunks
+            request.replace(is_cancelled=True) if request.version_number not in numbers else request
+            for request in state.evaluation_changes.requests
+        )
         return state.replace(
+            evaluation_changes=state.evaluation_changes.replace(requests=requests),
             daily_versions={day: daily_versions[day] for day in kept_days},
             pinned_versions=tuple(n for n in state.pinned_versions if n in numbers),
             version_names={name: n for name, n in state.version_names.items() if n in numbers},

@@ -9,6 +9,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
+from blockfed.model.evaluation_changes import EvaluationChanges
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import FinishReason, Manifest, VersionId
@@ -148,6 +149,9 @@ class ClusterState(_StateHeader):
     version_names: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
     best_versions: tuple[int, ...] = ()
     rollbacks: Annotated[RollbackIndex | None, OMIT_IF_EMPTY] = None  # from feature level 4
+    evaluation_changes: Annotated[EvaluationChanges, OMIT_IF_EMPTY] = (
+        EvaluationChanges()
+    )  # likewise
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
     has_recent_evaluations: bool = False  # only releases up to 0.3.0 use it
     leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last
@@ -167,7 +171,8 @@ class ClusterState(_StateHeader):
         """The versions that are retained beyond the recent ones, and in backups."""
         initial_versions = [0] if self.has_initial_version else []
         daily_versions = self.daily_versions.values()
-        selected_versions = (*self.pinned_versions, *self.version_names.values())
+        requests = self.evaluation_changes.get_open_requests(self.latest.number)
+        selected_versions = (*self.pinned_versions, *self.version_names.values(), *requests)
         return {*initial_versions, *daily_versions, *self.best_versions, *selected_versions}
 
     @property

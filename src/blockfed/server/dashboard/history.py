@@ -1,10 +1,12 @@
 """A bounded sample of the committed versions, and the learning curves drawn from it."""
 
+import itertools
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
+from blockfed.model.evaluation import ReportExclusion, Summaries
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import format_names
@@ -26,13 +28,15 @@ class VersionSummary:
     evaluations: dict[int, dict[str, float]] = field(default_factory=dict)  # by evaluated version
     rollback_of: int | None = None
     is_round: bool = True  # False for a rollback or a model extension
+    hyperparameters: Mapping[str, object] = field(default_factory=dict)
+    round_counts: dict[str, int] = field(default_factory=dict)  # by block
 
 
 class Mark(NamedTuple):
     """An event that every curve shows at its version."""
 
     number: int
-    kind: Literal["rollback", "extension", "name"]
+    kind: Literal["rollback", "extension", "name", "hyperparameters"]
     description: str
 
 
@@ -83,6 +87,8 @@ class VersionSampler:
             evaluations,
             manifest.rollback_of,
             is_round=manifest.rollback_of is None and not manifest.new_extension,
+            hyperparameters=manifest.hyperparameters,
+            round_counts={name: entry.round_count for name, entry in manifest.blocks.items()},
         )
 
 
@@ -93,14 +99,26 @@ def select_numbers(latest_number: int) -> list[int]:
     return sorted({*numbers[::stride], *numbers[-RECENT_VERSION_COUNT:]})
 
 
-def build_curves(summaries: Sequence[VersionSummary]) -> list[Curve]:
+def build_curves(
+    summaries: Sequence[VersionSummary],
+    current: Mapping[int, Summaries] | None = None,
+    exclusions: Sequence[ReportExclusion] = (),
+) -> list[Curve]:
+    """The leader's `current` means replace the ledgers', which include every excluded report."""
+    evaluations: dict[int, dict[str, float]] = {}
     values: dict[str, dict[int, float]] = defaultdict(dict)
     for summary in summaries:
         for name, value in summary.metrics.items():
             values[name][summary.number] = value
-        for number, means in summary.evaluations.items():  # a later ledger has more reports
-            for name, value in means.items():
-                values[f"{name} (evaluation)"][number] = value
+        evaluations |= summary.evaluations  # a later ledger has more reports
+    for number, means in evaluations.items():
+        metrics = {exclusion.metric for exclusion in exclusions if exclusion.has_version(number)}
+        evaluations[number] = {k: v for k, v in means.items() if metrics.isdisjoint((k, None))}
+    for number, metric_summaries in (current or {}).items():
+        evaluations[number] = {name: item.mean for name, item in metric_summaries.items()}
+    for number, means in evaluations.items():
+        for name, value in means.items():
+            values[f"{name} (evaluation)"][number] = value
     return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(values)]
 
 
@@ -121,6 +139,12 @@ def list_marks(
         marks.append(Mark(number, "rollback", f"rollback to version {restored_number}"))
     for number, blocks in activities.extensions.items():
         marks.append(Mark(number, "extension", f"extended with {format_names(blocks, 3)}"))
+    for previous, summary in itertools.pairwise(summaries):
+        old, new = previous.hyperparameters, summary.hyperparameters
+        if keys := [key for key in {**old, **new} if old.get(key) != new.get(key)]:
+            since = f" since version {previous.number}" * (summary.number > previous.number + 1)
+            description = f"changed {format_names(keys, 3)}{since}"
+            marks.append(Mark(summary.number, "hyperparameters", description))
     return sorted(marks)
 
 

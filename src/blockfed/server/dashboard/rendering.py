@@ -1,11 +1,14 @@
 """Renders the dashboard's regions. Each template fills the element that has its name as the ID."""
 
+import json
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
+from functools import partial
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
+from blockfed.model.evaluation import Summaries
 from blockfed.protocol.activity import DashboardView, SiteActivities, SiteFilter
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.replicas import ReplicaStatus
@@ -18,9 +21,21 @@ from blockfed.server.dashboard.history import (
     list_marks,
     select_curves,
 )
+from blockfed.server.dashboard.results import build_result_rows
 from blockfed.server.dashboard.sites import NEEDS_ATTENTION, SITE_STATES, build_rows, select_page
 
-REGIONS = ("summary", "alerts", "blocks", "curves", "progress", "sites", "replicas", "workers")
+REGIONS = (
+    "summary",
+    "alerts",
+    "study",
+    "blocks",
+    "curves",
+    "results",
+    "progress",
+    "sites",
+    "replicas",
+    "workers",
+)
 OUTAGE_ALERT = "No leader answers, so nothing commits. Only the replicas' table is current."
 
 
@@ -28,16 +43,24 @@ class Overview:
     """One state of the cluster, from which any page of sites can be rendered."""
 
     def __init__(
-        self, status: ClusterStatus, activities: SiteActivities, summaries: Sequence[VersionSummary]
+        self,
+        status: ClusterStatus,
+        activities: SiteActivities,
+        summaries: Sequence[VersionSummary],
+        means: Mapping[int, Summaries] | None = None,
     ) -> None:
         latest_number = status.latest.number
         rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
         recent_rounds = [r for r in rounds if r.number > latest_number - RECENT_VERSION_COUNT]
         absence_seconds = 2 * status.settings.rounds.duration_seconds
-        self._rows = build_rows(activities, absence_seconds, rounds)
+        self._rows = build_rows(
+            activities, absence_seconds, rounds, status.site_errors, status.is_finished
+        )
         state_counts = Counter(row.state for row in self._rows)
         update_counts = {summary.number: float(summary.update_count) for summary in rounds}
-        curves, omitted_names = select_curves(build_curves(summaries))
+        curves, omitted_names = select_curves(
+            build_curves(summaries, means, status.report_exclusions)
+        )
         self._context = {
             "status": status,
             "replicas": status.replicas,
@@ -46,6 +69,8 @@ class Overview:
             "round_count": len(recent_rounds),
             "state_counts": {state: state_counts[state] for state in SITE_STATES},
             "attention_count": sum(row.needs_attention for row in self._rows),
+            "results": build_result_rows(status, means or {}),
+            "latest": summaries[-1] if summaries else None,
             "omitted_curve_names": omitted_names,
             "curves": curves + ([Curve("Sites counted", update_counts)] if rounds else []),
             "marks": list_marks(summaries, activities, status.version_names),
@@ -96,4 +121,5 @@ _environment = Environment(
     lstrip_blocks=True,
 )
 _environment.filters.update(duration=format_duration, bit_rate=format_bit_rate, plural=format_count)
+_environment.filters["json"] = partial(json.dumps, ensure_ascii=False)
 _environment.globals["NEEDS_ATTENTION"] = NEEDS_ATTENTION

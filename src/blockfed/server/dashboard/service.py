@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, DashboardView, SiteFilter
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.evaluation import GET_EVALUATION_OVERVIEW
 from blockfed.protocol.operators import GET_STATUS
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply
 from blockfed.server.coordinator.replica_status import get_replica_statuses
@@ -40,8 +41,11 @@ class DashboardService:
         if self._overview is None or get_monotonic_time() >= self._expires_at:
             status = await self._call_leader(GET_STATUS)
             activities = await self._call_leader(GET_SITE_ACTIVITY)
+            means = {}
+            if status.feature_level >= 4:
+                means = (await self._call_leader(GET_EVALUATION_OVERVIEW)).summaries
             summaries = await self._sampler.list_summaries()
-            self._overview = await asyncio.to_thread(Overview, status, activities, summaries)
+            self._overview = await asyncio.to_thread(Overview, status, activities, summaries, means)
             self._expires_at = get_monotonic_time() + CACHE_SECONDS_PER_SITE * len(activities.sites)
         return self._overview
 

@@ -1,7 +1,7 @@
 """Each site's state and the blocks that lack it, and the selection of one page of sites."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -16,7 +16,7 @@ PAGE_SIZE = 10
 # Those that need attention are first.
 SITE_STATES = (
     *("refused", "absent", "waiting", "uploading", "complete", "training", "accepted"),
-    *("read-only", "invited", "revoked"),
+    *("finished", "read-only", "invited", "revoked"),
 )
 NEEDS_ATTENTION = "needs attention"  # a further value of `SiteFilter.state`
 BUDGET_WARNING_FRACTION = 0.9
@@ -54,10 +54,14 @@ class SiteRow:
     last_round_number: int  # of the latest version that a round produced
     first_bases: Mapping[str, int]  # by block that was appended or frozen: the first that offers it
     parameter_blocks: frozenset[str]
+    has_error: bool  # an exception has ended its job
+    is_study_finished: bool
 
     @cached_property
     def state(self) -> str:
         state = _get_site_state(self.site, self.absence_seconds)
+        if self.is_study_finished and state in ("training", "absent"):
+            return "finished"
         return "refused" if state == "training" and self.remedy else state
 
     @property
@@ -136,6 +140,7 @@ class SiteRow:
             self.omitted_blocks,
             self.has_stopped_contributing,
             self.is_budget_low,
+            self.has_error,
         )
         return self.site.membership is SiteState.ENROLLED and any(causes)
 
@@ -159,7 +164,11 @@ class SitePage:
 
 
 def build_rows(
-    activities: SiteActivities, absence_seconds: float, rounds: Sequence[VersionSummary]
+    activities: SiteActivities,
+    absence_seconds: float,
+    rounds: Sequence[VersionSummary],
+    failed_sites: Container[str] = (),
+    is_study_finished: bool = False,
 ) -> list[SiteRow]:
     """Return the sites that need attention first, then by state and by the oldest update."""
     first_bases = {block: n for n, blocks in activities.extensions.items() for block in blocks}
@@ -175,6 +184,8 @@ def build_rows(
             rounds[-1].number if rounds else 0,
             first_bases,
             parameter_blocks,
+            site.name in failed_sites,
+            is_study_finished,
         )
         for site in activities.sites
     ]

@@ -17,6 +17,7 @@ from blockfed.site.updates.counts import validate_count
 from blockfed.torch.declarations.declaration import AmbiguousTrainingError
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
 from blockfed.torch.loops.failed_runs import end_failed_run
+from blockfed.torch.loops.requested_versions import RequestCallback, RequestRunner
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.loops.schedule import EXIT_SILENCE_SECONDS, Merger, StepAction
 from blockfed.torch.loops.session import SiteSession, log_save_errors
@@ -54,12 +55,15 @@ def join_continuously(
     timeout: float | None = None,
     unchecked_tensors: Collection[str] = (),
     training_script: TrainingScript = None,
+    on_evaluation_request: RequestCallback | None = None,
 ) -> Iterator["ContinuousSite"]:
     """Load the latest version into `model`, and yield a site that exchanges updates as it trains.
 
     An update starts in time for the round's deadline, or after `steps_per_round` steps if that is
     sooner, and carries at most as many again. `on_version(site)` is called with each new version
     loaded whole. Every rank of a process group must enter the block and call `finish_step`.
+    `on_evaluation_request(version)` is called before it, with a version loaded that the operator
+    has asked to evaluate.
 
     Once the study is finished, `on_version` gets the final version and `site.is_finished` is true.
     If the program trains on, the next `finish_step` leaves the block, without an error.
@@ -78,7 +82,7 @@ def join_continuously(
         )
     end_failed_run(site_directory)
     runner: RoundRunner[SnapshotProgress] = RoundRunner(model, site_directory, RankGroup(model))
-    site = ContinuousSite(runner, example_counts, on_version, timeout)
+    site = ContinuousSite(runner, example_counts, on_version, timeout, on_evaluation_request)
 
     def end_at_exit() -> None:
         site._end_early(getattr(sys, "last_value", None) or SystemExit())  # an uncaught exception
@@ -109,6 +113,7 @@ class ContinuousSite:
         example_counts: Mapping[str, int],
         on_version: VersionCallback | None,
         timeout: float | None,
+        on_evaluation_request: RequestCallback | None = None,
     ) -> None:
         self.example_counts = dict(example_counts)  # may change between steps
         self.base_version = 0  # the last version that was merged
@@ -116,6 +121,7 @@ class ContinuousSite:
         self.paused_seconds = 0.0  # the total time in `finish_step`
         self._runner, self._model, self._ranks = runner, runner.model, runner.ranks
         self._on_version = on_version
+        self._requests = RequestRunner(runner, on_evaluation_request)
         self._timeout = timeout
         self._metrics: dict[str, SupportsFloat] = {}
         self._step_started_at = 0.0
@@ -417,6 +423,7 @@ class ContinuousSite:
         runner = self._runner
         runner.start_round()
         self.base_version, self.frozen_blocks = runner.base_version, runner.frozen_blocks
+        self._requests.answer_requests(self._load_whole_version)
         if self._on_version:
             with preserve_training_state(self._model):
                 self._load_whole_version()

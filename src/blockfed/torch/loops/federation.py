@@ -26,6 +26,7 @@ from blockfed.torch.loops.held_restore import HeldRestore
 from blockfed.torch.loops.outbox_write import OutboxWrite
 from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks, log_drop
 from blockfed.torch.loops.rendezvous import run_single_rank, wait_for_ranks
+from blockfed.torch.loops.requested_versions import RequestCallback, RequestRunner
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.loops.round_state import REFUSAL_REASON, ProgressRecord
 from blockfed.torch.loops.round_steps import RoundSteps
@@ -63,6 +64,7 @@ def join_federation(
     timeout: float | None = None,
     unchecked_tensors: Collection[str] = (),
     training_script: TrainingScript = None,
+    on_evaluation_request: RequestCallback | None = None,
 ) -> Generator["TrainingRound", None, None]:
     """Load each new version into `model`, in place, and yield a round in which to train it.
 
@@ -78,7 +80,8 @@ def join_federation(
     seconds. That includes the wait for a round to close.
 
     `unchecked_tensors` has glob patterns of parameters that the check for stale weights skips.
-    `training_script` is as in `Client`.
+    `training_script` is as in `Client`. `on_evaluation_request(version)` is called before a round,
+    with a version loaded that the operator has asked to evaluate.
 
     In a process group, as under DDP or FSDP2, every rank runs the loop and makes each call in it.
     """
@@ -90,7 +93,13 @@ def join_federation(
     ranks = RankGroup(model, has_long_waits=True, is_alone=is_alone)
     runner: RoundRunner[SiteProgress] = RoundRunner(model, site_directory, ranks)
     rounds = _run_rounds(
-        runner, site_directory, round_count, timeout, unchecked_tensors, training_script
+        runner,
+        site_directory,
+        round_count,
+        timeout,
+        unchecked_tensors,
+        training_script,
+        RequestRunner(runner, on_evaluation_request),
     )
     if group and is_alone:
         rounds = run_single_rank(model, group, rounds)
@@ -104,6 +113,7 @@ def _run_rounds(
     timeout: float | None,
     unchecked_tensors: Collection[str],
     training_script: TrainingScript,
+    requests: RequestRunner,
 ) -> Generator["TrainingRound", None, None]:
     training_round: TrainingRound | None = None
 
@@ -111,6 +121,9 @@ def _run_rounds(
         client = Client(site_directory, exit_timeout=timeout, training_script=training_script)
         runner.resources.callback(_close_when_final, client, timeout)
         return client
+
+    def reload_base() -> None:
+        runner.load_values(lambda: runner.progress.session.load_version(runner.progress.base, {}))
 
     def is_budget_spent() -> bool:
         """Sending earlier steps costs no further budget."""
@@ -133,6 +146,7 @@ def _run_rounds(
             _load_version(runner, training_round.base_version if training_round else None)
             if runner.ranks.run_on_owner(is_budget_spent):  # the merge has left no earlier steps
                 break
+            requests.answer_requests(reload_base)
             with termination.defer_exit():  # the exit must find the round, to close its observers
                 training_round = TrainingRound(runner)
             blocks = runner.parameter_blocks

@@ -6,8 +6,8 @@ import time
 from collections.abc import Callable
 from concurrent.futures import wait
 
+from blockfed.client.background import run_in_background
 from blockfed.site.client import Submission
-from blockfed.torch.background import run_in_background
 from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks
 from blockfed.torch.loops.session import SiteSession, Update
 from blockfed.torch.module.binding import Arrays

@@ -9,10 +9,10 @@ from dataclasses import replace
 from enum import Enum, auto
 from typing import SupportsFloat
 
+from blockfed.client.background import run_in_background
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.rounds import RoundInfo
 from blockfed.site.submission.cancellation import UpdateCancelledError
-from blockfed.torch.background import run_in_background
 from blockfed.torch.loops.round_state import CARRY_FACTOR
 from blockfed.torch.loops.session import convert_metrics
 from blockfed.torch.loops.snapshot_progress import SnapshotProgress

@@ -133,7 +133,7 @@ class SiteSession:
         discover_optimizers()
         build_metadata = self.privacy.guard.ledger.build_metadata if self.privacy else dict
         self._private_store = PrivateStore(state_directory, model, build_metadata)
-        self._has_left_boundary = False
+        self.has_left_boundary = False
         self._private_history = PrivateHistory(state_directory)
         self.progress_store = ProgressStore(state_directory, build_metadata)
         self._restore_private_blocks()
@@ -201,16 +201,16 @@ class SiteSession:
 
     def save_unverified_private_blocks(self) -> None:
         """Write them to a conflict file, after which `save_after_interruption` does nothing."""
-        if sys.is_finalizing() or self._has_left_boundary:
+        if sys.is_finalizing() or self.has_left_boundary:
             return
-        self._has_left_boundary = True
+        self.has_left_boundary = True
         with log_save_errors("the private blocks were not saved"):
             self._verify_privacy()
             self._private_store.save_unverified_tensors(self._find_private_tensors())
 
     def save_after_interruption(self) -> None:
         """Save the private blocks without the client, and without raising over another error."""
-        if sys.is_finalizing() or self._has_left_boundary:
+        if sys.is_finalizing() or self.has_left_boundary:
             return
         with log_save_errors("the private blocks were not saved"):
             tensors = self._find_private_tensors()

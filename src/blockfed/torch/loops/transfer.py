@@ -6,11 +6,11 @@ import time
 from concurrent.futures import wait
 from typing import NamedTuple
 
+from blockfed.client.background import run_in_background
 from blockfed.client.version_cache import Version
 from blockfed.protocol.sites import Outcome
 from blockfed.site.privacy.policy import TooFewExamplesError
 from blockfed.site.rounds import RoundInfo
-from blockfed.torch.background import run_in_background
 from blockfed.torch.loops.outbox_write import OutboxWrite
 from blockfed.torch.loops.round_state import FinalOutcome, ProgressRecord
 from blockfed.torch.loops.session import SiteSession, log_refusal, wait_for_outcome

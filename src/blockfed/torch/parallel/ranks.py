@@ -12,10 +12,10 @@ import torch
 from torch import distributed, nn
 from torch.nn.parallel import DistributedDataParallel
 
+from blockfed.client.background import run_in_background
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.site.updates.tensor_names import match_names
-from blockfed.torch.background import run_in_background
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.declarations.inputs import InputLog
 from blockfed.torch.optim.optimizers import discover_optimizers

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import torch
 from torch import Tensor
 
-from blockfed.torch.background import run_in_background
+from blockfed.client.background import run_in_background
 from blockfed.torch.tensors.arrays import compute_checksum, synchronize_devices
 
 ALIGNMENT_BYTES = 64

@@ -2,20 +2,34 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
+from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import MAX_EVALUATION_BYTES
 from blockfed.model.evaluation import (
     EVALUATION_WINDOW,
     MAX_METRICS_PER_SITE,
     EvaluationReport,
+    RequestedEvaluation,
 )
+from blockfed.model.evaluation_changes import EVALUATE_COMMAND, EXCLUDE_COMMAND, EvaluationChanges
+from blockfed.model.ledger import Action
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
-from blockfed.protocol.evaluation import EvaluationReceipt, EvaluationRequest, EvaluationSummary
+from blockfed.protocol.evaluation import (
+    EvaluationOrder,
+    EvaluationOverview,
+    EvaluationReceipt,
+    EvaluationRequest,
+    EvaluationSummary,
+    ExclusionChange,
+    SiteResults,
+)
 from blockfed.protocol.operators import VersionNumber
-from blockfed.protocol.rpc import Peer
+from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.history import MissingRecordError
 from blockfed.server.coordinator.state.state_store import StateStore, serialize_requests
 from blockfed.server.coordinator.term import LeaderTerm
@@ -42,6 +56,69 @@ async def get_evaluation(term: LeaderTerm, _: Peer, request: VersionNumber) -> E
     return EvaluationSummary(metrics=summaries)
 
 
+async def get_site_results(term: LeaderTerm, _: Peer, request: VersionNumber) -> SiteResults:
+    await term.confirm_leadership()
+    store = term.state_store
+    if request.number > store.state.latest.number:
+        store.state.check_retained(request.number)
+    results = await store.evaluation_history.list_site_results(
+        request.number, store.state, store.round.parent, store.evaluations
+    )
+    return SiteResults(results=tuple(results))
+
+
+async def get_overview(term: LeaderTerm, _peer: Peer, _request: Empty) -> EvaluationOverview:
+    """Return the means as of the last status, which refreshes them."""
+    return EvaluationOverview(summaries=term.state_store.evaluation_history.get_cached_summaries())
+
+
+async def request_evaluation(term: LeaderTerm, peer: Peer, order: EvaluationOrder) -> Empty:
+    def add_request(state: ClusterState) -> EvaluationChanges:
+        state.check_retained(order.number)
+        request = RequestedEvaluation(
+            request_id=order.request_id, version_number=order.number, after=state.latest.number
+        )
+        action.arguments.update(request.model_dump())  # known only under the state's lock
+        return state.evaluation_changes.add_request(request)
+
+    action = build_action(peer, EVALUATE_COMMAND)
+    return await _save_changes(term, add_request, action)
+
+
+async def set_excluded(term: LeaderTerm, peer: Peer, request: ExclusionChange) -> Empty:
+    exclusion = request.exclusion
+    if exclusion.first_version > exclusion.last_version:
+        detail = f"the first version, {exclusion.first_version}, is above the last one"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    if request.is_excluded:  # a misspelled name would exclude nothing
+        number = exclusion.last_version
+        results = (await get_site_results(term, peer, VersionNumber(number=number))).results
+        if not any(exclusion.has_value(x.site, number, x.metric) for x in results):
+            subject = f"value of {exclusion.metric!r:.200}" if exclusion.metric else "report"
+            detail = f"site {exclusion.site!r} has no {subject} on version {number}"
+            raise RequestError(ErrorCode.NOT_FOUND, detail)
+    return await _save_changes(
+        term,
+        lambda state: state.evaluation_changes.set_excluded(exclusion, request.is_excluded),
+        build_action(peer, EXCLUDE_COMMAND, **request.model_dump()),
+    )
+
+
+async def _save_changes(
+    term: LeaderTerm, build_changes: Callable[[ClusterState], EvaluationChanges], action: Action
+) -> Empty:
+    def change_state(state: ClusterState) -> ClusterState:
+        state.require_feature_level(4, f"`{action.command}`")
+        try:
+            return state.replace(evaluation_changes=build_changes(state))
+        except ConfigurationError as error:
+            raise RequestError(ErrorCode.BAD_REQUEST, str(error)) from None
+
+    await term.confirm_leadership()
+    await term.state_store.change_state(change_state, action)
+    return Empty()
+
+
 @serialize_requests
 async def _record_report(
     state_store: StateStore, site: str, request: EvaluationRequest
@@ -54,12 +131,16 @@ async def _record_report(
     if number > latest or state_store.history.get_digest(number) != request.version.digest:
         detail = f"no version {number} with digest {request.version.digest} was committed"
         return build_refusal(RefusalReason.UNKNOWN_BASE_VERSION, detail)
-    if latest - number >= EVALUATION_WINDOW:
-        detail = f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}"
+    changes = state_store.state.evaluation_changes
+    if latest - changes.list_window_starts(number)[-1] >= EVALUATION_WINDOW:
+        detail = (
+            f"only the latest {EVALUATION_WINDOW} versions can be evaluated, not {number}, unless "
+            "the operator runs `blockfed version evaluate`"
+        )
         return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
     try:
         committed_reports = await state_store.evaluation_history.list_reports(
-            number, state_store.round.parent
+            number, state_store.round.parent, changes
         )
     except MissingRecordError as error:
         if not error.is_lost:

@@ -18,7 +18,11 @@ async def get_names(term: LeaderTerm, peer: Peer, _: Empty) -> VersionNames:
     if peer.role is Role.SITE:
         await term.get_enrolled_site(peer)
     await term.confirm_leadership()
-    return VersionNames(numbers=term.state_store.state.version_names)
+    state = term.state_store.state
+    requests = state.evaluation_changes.get_open_requests(state.latest.number)
+    selected = {state.latest.number, *state.pinned_versions, *state.best_versions, *requests}
+    numbers = sorted(state.retained_versions, key=lambda n: (n in selected, n), reverse=True)
+    return VersionNames(numbers=state.version_names, retained_numbers=tuple(numbers))
 
 
 async def set_name(term: LeaderTerm, peer: Peer, request: NamingRequest) -> Empty:

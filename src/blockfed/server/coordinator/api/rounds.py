@@ -37,5 +37,8 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
         max_staleness=rounds.max_staleness,
         min_base_version=state.min_base_version,
         max_local_epochs={name: limit for name, limit in limits.items() if limit < math.inf},
+        evaluation_requests=tuple(
+            state.evaluation_changes.get_open_requests(state.latest.number).values()
+        ),
         ingest_seconds=ingest_seconds,
     )

@@ -81,6 +81,8 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         pinned_versions=state.pinned_versions,
         version_names=state.version_names,
         best_versions=state.best_versions,
+        requested_versions=tuple(state.evaluation_changes.get_open_requests(state.latest.number)),
+        report_exclusions=state.evaluation_changes.exclusions,
         rollbacks=state_store.evaluation_history.get_rollbacks(state),
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
         waiting_for=None if _get_due_time(context) is None else context.activity,

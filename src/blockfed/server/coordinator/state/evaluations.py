@@ -6,7 +6,14 @@ from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from blockfed.aggregation.evaluation_means import add_reports, extend_summaries, summarize_reports
+from blockfed.aggregation.evaluation_means import (
+    add_reports,
+    extend_summaries,
+    list_site_results,
+    list_summarized_versions,
+    remove_excluded_values,
+    summarize_reports,
+)
 from blockfed.model.best_versions import (
     MetricSeries,
     Regression,
@@ -18,8 +25,11 @@ from blockfed.model.evaluation import (
     MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
     Evaluations,
+    ReportExclusion,
+    SiteResult,
     Summaries,
 )
+from blockfed.model.evaluation_changes import EvaluationChanges
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
@@ -39,6 +49,8 @@ _ReportIndex = Mapping[int, Sequence[EvaluationReport]]  # by evaluated version
 class _SummaryInputs(NamedTuple):
     revoked_sites: frozenset[str]
     max_count_ratio: float
+    window_starts: list[int]
+    exclusions: list[ReportExclusion]
     report_count: int | None = None  # None: the version accepts no further report
 
 
@@ -52,13 +64,14 @@ class EvaluationHistory:
         self._stored_summaries: dict[int, Summaries] = {}  # as in the ledgers
         self._rollbacks = RollbackIndex()
 
-    async def list_reports(self, number: int, latest: VersionRecord) -> list[EvaluationReport]:
+    async def list_reports(
+        self, number: int, latest: VersionRecord, changes: EvaluationChanges
+    ) -> list[EvaluationReport]:
         """Return the reports on version `number` in the ledgers up to `latest`."""
         if not _is_final(number, latest) and number not in latest.ledger.evaluations.summaries:
             return []
         reports: list[EvaluationReport] = []
-        last_number = min(latest.manifest.number, number + MAX_REPORT_DELAY_ROUNDS)
-        for ledger_number in range(number + 1, last_number + 1):
+        for ledger_number in changes.list_ledgers(number, latest.manifest.number):
             if ledger_number not in self._report_indexes:
                 ledger = (await self._history.read_version(ledger_number)).ledger
                 index = defaultdict(list)
@@ -75,9 +88,11 @@ class EvaluationHistory:
         committed = parent.ledger.evaluations
         new_reports, committed_reports = committed.list_new_reports(reports), []
         incomplete_numbers = []
-        for number in sorted({report.version_number for report in new_reports}):
+        for number in list_summarized_versions(new_reports, parent.manifest.number + 1):
             try:
-                committed_reports += await self.list_reports(number, parent)
+                committed_reports += await self.list_reports(
+                    number, parent, state.evaluation_changes
+                )
             except MissingRecordError:
                 incomplete_numbers.append(number)
         evaluations = add_reports(
@@ -85,7 +100,8 @@ class EvaluationHistory:
             new_reports,
             committed_reports,
             state.settings.rounds.max_count_ratio,
-            self._get_inputs(state).revoked_sites,
+            self._list_revoked_sites(),
+            parent.manifest.number + 1,
         )
         summaries = {  # the parent's means include the reports of the missing ledger
             n: extend_summaries(
@@ -104,7 +120,29 @@ class EvaluationHistory:
     ) -> Summaries:
         """Return a version's means, with the pending `reports` and without revoked sites."""
         new_reports = latest.ledger.evaluations.list_new_reports(reports)
-        return await self._summarize_version(number, self._get_inputs(state), latest, new_reports)
+        return await self._summarize_version(
+            number, state, self._list_revoked_sites(), latest, new_reports
+        )
+
+    async def list_site_results(
+        self,
+        number: int,
+        state: ClusterState,
+        latest: VersionRecord,
+        reports: Sequence[EvaluationReport],
+    ) -> list[SiteResult]:
+        """Return each site's values on a version, with the pending `reports`."""
+        changes, pending = (
+            state.evaluation_changes,
+            (r for r in reports if r.version_number == number),
+        )
+        reports = latest.ledger.evaluations.list_new_reports(pending)
+        return list_site_results(
+            await self.list_reports(number, latest, changes) + reports,
+            state.settings.rounds.max_count_ratio,
+            self._list_revoked_sites(),
+            changes.exclusions,
+        )
 
     async def refresh_summaries(
         self,
@@ -114,15 +152,16 @@ class EvaluationHistory:
         timeout: float,
     ) -> bool:
         """Cache the retained versions' means and the rollbacks. Returns whether all are known."""
-        inputs, is_complete = self._get_inputs(state), True
+        revoked_sites, is_complete = self._list_revoked_sites(), True
         new_reports = latest.ledger.evaluations.list_new_reports(reports)
         recent_numbers = {*latest.ledger.evaluations.summaries}
         numbers = recent_numbers.union(state.best_versions, (r.version_number for r in new_reports))
+        numbers.update(state.evaluation_changes.get_open_requests(state.latest.number))
         try:
             async with asyncio.timeout(timeout):
                 await self._index_rollbacks(state)
                 for number in sorted(numbers and numbers.union(state.retained_versions))[::-1]:
-                    await self._summarize_version(number, inputs, latest, new_reports)
+                    await self._summarize_version(number, state, revoked_sites, latest, new_reports)
         except (TimeoutError, RequestError):
             is_complete = False
         return is_complete
@@ -138,6 +177,10 @@ class EvaluationHistory:
         return compute_regressions(
             {n: s for n, s in summaries.items() if _is_final(n, latest)}, recent
         )
+
+    def get_cached_summaries(self) -> dict[int, Summaries]:
+        """Return the means by version, as far as `refresh_summaries` has got."""
+        return {number: summaries for number, (_, summaries) in self._summaries.items()}
 
     def get_series(self, metric_name: str, latest: VersionRecord) -> MetricSeries:
         """Return a metric's means in the lineage, as far as `refresh_summaries` has got."""
@@ -160,7 +203,8 @@ class EvaluationHistory:
             state.replace(latest=record.id).apply_retention(time.time()).recent_versions
         )
         variants = [self._select_summaries(record, rollbacks)]
-        if self._get_inputs(state).revoked_sites:  # one may enroll again, as for a new key
+        # A site may enroll again, as for a new key, and an exclusion may be undone.
+        if self._list_revoked_sites() or state.evaluation_changes.exclusions:
             variants.append({n: self._stored_summaries.get(n, s) for n, s in variants[0].items()})
         best_numbers = set[int]()
         for summaries in variants:
@@ -178,31 +222,50 @@ class EvaluationHistory:
         self._stored_summaries = {
             n: s for n, s in self._stored_summaries.items() if n in self._summaries
         }
-        self._report_indexes = {n: i for n, i in self._report_indexes.items() if n > last_final}
+        changes = state.evaluation_changes
+        requested_ledgers = {
+            ledger_number
+            for request in changes.requests
+            if request.after >= last_final
+            for ledger_number in changes.list_ledgers(request.version_number, number)
+        }
+        self._report_indexes = {
+            n: index
+            for n, index in self._report_indexes.items()
+            if n > last_final or n in requested_ledgers
+        }
         return state.replace(
             best_versions=tuple(sorted(best_numbers)),
             rollbacks=rollbacks if state.feature_level >= 4 else None,
         )
 
-    def _get_inputs(self, state: ClusterState) -> _SummaryInputs:
+    def _list_revoked_sites(self) -> frozenset[str]:
         names = (name for name, site in self._registry.items() if site.state is SiteState.REVOKED)
-        return _SummaryInputs(frozenset(names), state.settings.rounds.max_count_ratio)
+        return frozenset(names)
 
     def _select_summaries(
         self, latest: VersionRecord, rollbacks: RollbackIndex
     ) -> dict[int, Summaries]:
         """Return the means of the lineage. The ledger supplies those that are not cached."""
-        cached = {number: summaries for number, (_, summaries) in self._summaries.items()}
-        summaries = latest.ledger.evaluations.summaries | cached
+        summaries = latest.ledger.evaluations.summaries | self.get_cached_summaries()
         return {n: value for n, value in summaries.items() if not rollbacks.is_discarded(n)}
 
     async def _summarize_version(
         self,
         number: int,
-        inputs: _SummaryInputs,
+        state: ClusterState,
+        revoked_sites: frozenset[str],
         latest: VersionRecord,
         new_reports: Sequence[EvaluationReport],
     ) -> Summaries:
+        changes = state.evaluation_changes
+        inputs = _SummaryInputs(
+            revoked_sites,
+            state.settings.rounds.max_count_ratio,
+            changes.list_window_starts(number),
+            [exclusion for exclusion in changes.exclusions if exclusion.has_version(number)],
+        )
+        is_final = changes.is_final(number, latest.manifest.number)
         cached_inputs, summaries = self._summaries.get(number, (None, {}))
         if cached_inputs == inputs:
             return summaries
@@ -210,17 +273,20 @@ class EvaluationHistory:
         stored = await self._read_stored_summaries(number, latest)
         self._stored_summaries[number] = stored or {}
         try:
-            if stored is not None:
-                reports = await self.list_reports(number, latest) + reports
+            if stored is not None or inputs.window_starts != [number]:
+                reports = await self.list_reports(number, latest, changes) + reports
         except MissingRecordError as error:
             summaries = extend_summaries(stored or {}, reports)
-            is_final = error.is_lost and _is_final(number, latest)
-            inputs = inputs._replace(report_count=None if is_final else -1)
+            # A stored mean includes the excluded values.
+            metrics = {exclusion.metric for exclusion in inputs.exclusions}
+            summaries = {k: v for k, v in summaries.items() if metrics.isdisjoint((k, None))}
+            inputs = inputs._replace(report_count=None if error.is_lost and is_final else -1)
         else:
-            if not _is_final(number, latest):
+            if not is_final:
                 inputs = inputs._replace(report_count=len(reports))
             if inputs != cached_inputs:
-                summaries = summarize_reports(reports, inputs.max_count_ratio, inputs.revoked_sites)
+                included = remove_excluded_values(reports, inputs.exclusions)
+                summaries = summarize_reports(included, inputs.max_count_ratio, revoked_sites)
         self._summaries[number] = inputs, summaries
         return summaries
 
@@ -248,5 +314,5 @@ class EvaluationHistory:
 
 
 def _is_final(number: int, latest: VersionRecord) -> bool:
-    """Return whether the ledgers up to `latest` have every report on version `number`."""
+    """Return whether the ledgers up to `latest` have the last stored means of version `number`."""
     return number + MAX_REPORT_DELAY_ROUNDS <= latest.manifest.number

@@ -57,6 +57,7 @@ function patchChildren(parent, source) {
 function showView(view) {
   const template = document.createElement("template");
   for (const [id, html] of Object.entries(view.regions)) {
+    if (!document.getElementById(id)) continue; // the replica has a later release
     template.innerHTML = html; // the replica has escaped all text
     for (const group of template.content.querySelectorAll("details")) {
       group.open = document.getElementById(group.id)?.open;
