@@ -5,18 +5,21 @@ import re
 import socket
 import ssl
 import struct
+import subprocess
+import sys
 from importlib.resources import files
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 from tensorboardX.proto.event_pb2 import Event
 
-from blockfed import Client
+from blockfed import Client, ConfigurationError
 from blockfed.operator.operator import Operator
 from blockfed.protocol import activity, control, operators, replicas, sites
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.server.monitoring.logs import JsonFormatter, TerminalFormatter
+from blockfed.server.monitoring.tensorboard import TensorBoardWriter
 from blockfed.transport.tls import get_server_name
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import wait_until
@@ -107,18 +110,77 @@ def test_the_monitoring_certificate_cannot_read_the_model(cluster):
         session.download_chunks(list(digests), None)
 
 
+def read_scalars(directory):
+    scalars = {}
+    for path in directory.glob("events.*"):
+        content = path.read_bytes()
+        while content:  # each record: its length, a checksum, the event, a checksum
+            (size,) = struct.unpack_from("<Q", content)
+            event = Event.FromString(content[12 : 12 + size])
+            scalars |= {
+                (event.step, value.tag): value.simple_value for value in event.summary.value
+            }
+            content = content[16 + size :]
+    return scalars
+
+
 def test_tensorboard_events_keep_names_as_text(cluster, tmp_path):
-    run_command(cluster, "monitoring", "tensorboard", tmp_path / "events")
+    for option in ("--by-site", "--no-by-site"):  # the second export replaces the first
+        run_command(cluster, "monitoring", "tensorboard", tmp_path / "events", option)
 
     (path,) = (path for path in tmp_path.rglob("*") if path.is_file())
-    content, scalars = path.read_bytes(), {}
-    while content:  # each record: its length, a checksum, the event, a checksum
-        (size,) = struct.unpack_from("<Q", content)
-        event = Event.FromString(content[12 : 12 + size])
-        scalars |= {(event.step, value.tag): value.simple_value for value in event.summary.value}
-        content = content[16 + size :]
+    scalars = read_scalars(path.parent)
     assert scalars[1, f"metrics/{METRIC_NAME}"] == 1.5
     assert scalars[1, "contributors/trunk"] == 2
+    path.rename(path.with_suffix(".other"))
+    with pytest.raises(ConfigurationError, match="not empty"):
+        TensorBoardWriter(path.parent)
+
+
+def test_mlflow_has_a_child_run_for_each_site(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("MLFLOW_ALLOW_FILE_STORE", "true")
+    monkeypatch.setenv("MLFLOW_DISABLE_TELEMETRY", "true")
+    mlflow, uri = pytest.importorskip("mlflow"), (tmp_path / "runs").as_uri()
+
+    run_command(cluster, "monitoring", "mlflow", uri)
+
+    client = mlflow.MlflowClient(uri)
+    runs = client.search_runs([client.get_experiment_by_name("blockfed").experiment_id])
+    key = "metrics/_x2e_./val loss_xa__x3c_b_x3e_"
+    values = {run.info.run_name: run.data.metrics.get(key) for run in runs}
+    assert values == {"control": 1.5, "st-anne": 1, "st-bert": 2}
+    assert sum("mlflow.parentRunId" in run.data.tags for run in runs) == 2
+    assert {run.info.status for run in runs} == {"FINISHED"}
+
+
+def test_tensorboard_follows_a_study_to_its_last_evaluation(tmp_path):
+    output = tmp_path / "events"
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        command = [
+            sys.executable,
+            "-m",
+            "blockfed",
+            "monitoring",
+            "tensorboard",
+            output,
+            "--follow",
+        ]
+        with subprocess.Popen([*command, "-d", cluster.federation_directory]) as process:
+            try:
+                cluster.operator.change_settings({"hyperparameters.rate": 0.5}, 60)
+                cluster.operator.finish_study(60)
+                for name, value in (("anne", 0.25), ("bert", 0.75)):
+                    with Client(cluster.enroll_site(name)) as client:
+                        client.report_evaluation(client.fetch_version(), {"auc": value}, 1)
+                wait_until(lambda: read_scalars(output).get((1, "evaluation/auc")) == 0.5, 60)
+                cluster.operator.exclude_report("anne", 1, timeout=60)
+                wait_until(lambda: read_scalars(output)[1, "evaluation/auc"] == 0.75, 60)
+            finally:
+                process.terminate()
+
+    assert process.returncode == 0
+    assert read_scalars(output)[1, "hyperparameters/rate"] == 0.5
+    assert read_scalars(output / "sites" / "anne") == {(1, "evaluation/auc"): 0.25}
 
 
 def test_a_node_logs_json_lines(cluster):

@@ -76,6 +76,7 @@ COMMANDS = {
     "version verify": "audit:verify_versions",
     "monitoring prometheus": "monitoring:configure_prometheus",
     "monitoring tensorboard": "monitoring:export_tensorboard",
+    "monitoring mlflow": "monitoring:export_mlflow",
     "audit contributions": "audit:list_contributions",
     "audit influence": "releases:show_influence",
     "audit certificates": "audit:list_certificate_actions",
@@ -92,7 +93,7 @@ GROUP_DESCRIPTIONS = {
     "config": "Show and change the settings of a running cluster.",
     "model": "Change the model of a running federation.",
     "version": "Inspect, export and restore versions.",
-    "monitoring": "Connect Prometheus or TensorBoard.",
+    "monitoring": "Connect Prometheus, TensorBoard or MLflow.",
     "audit": "List contributions and operator actions.",
 }
 

@@ -1,6 +1,10 @@
-"""Commands that connect a browser, Prometheus or TensorBoard to the cluster."""
+"""Commands that connect a browser, Prometheus, TensorBoard or MLflow to the cluster."""
 
 import asyncio
+import contextlib
+import signal
+import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
 
@@ -21,9 +25,16 @@ from blockfed.protocol.rpc import Role
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.server.cluster.shutdown import wait_for_shutdown
 from blockfed.server.dashboard.forwarder import Forwarder
+from blockfed.server.monitoring.mlflow import open_mlflow_run
 from blockfed.server.monitoring.prometheus import CONFIG_FILE_NAME, write_prometheus_files
-from blockfed.server.monitoring.tensorboard import write_events
+from blockfed.server.monitoring.series import Point, SeriesReader
+from blockfed.server.monitoring.tensorboard import TensorBoardWriter
 
+FOLLOW_INTERVAL_SECONDS = 3
+
+FirstOption = Annotated[int, typer.Option("--from", min=0, help="The first version.")]
+FollowOption = Annotated[bool, typer.Option("--follow", help="Continue until interrupted.")]
+BySiteOption = Annotated[bool, typer.Option(help="Add a run with each site's name and metrics.")]
 OutputArgument = Annotated[Path, typer.Argument(help="A new or empty directory.")]
 
 
@@ -65,20 +76,60 @@ def configure_prometheus(
 
 
 def export_tensorboard(
-    output_directory: OutputArgument,
-    first: Annotated[int, typer.Option("--from", min=0, help="The first version.")] = 0,
+    output_directory: Annotated[Path, typer.Argument(help="An earlier export is replaced.")],
+    first: FirstOption = 0,
+    follow: FollowOption = False,
+    by_site: BySiteOption = True,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
 ) -> None:
-    """Write the sites' mean metrics, and each block's contributors and step, for TensorBoard."""
-    _check_output_directory(output_directory)
+    """Write the metrics, hyperparameters and each block's contributors and step for TensorBoard."""
     with Operator(directory) as operator:
-        numbers = range(first, operator.get_status(timeout).latest.number + 1)
-        write_events(output_directory, operator.read_records(numbers, timeout))
-    print(f"Wrote {len(numbers)} versions. Run `tensorboard --logdir={output_directory}`.")
+        operator.get_status(timeout)  # before an earlier export is deleted
+        reader = SeriesReader(operator, first, by_site, timeout)
+        writer = TensorBoardWriter(output_directory)
+        print(f"Run `tensorboard --logdir={output_directory}`.", flush=True)
+        _export_series(reader, writer.write_points, follow)
+
+
+def export_mlflow(
+    tracking_uri: Annotated[
+        str, typer.Argument(envvar="MLFLOW_TRACKING_URI", help="Such as http://localhost:5000.")
+    ],
+    experiment: Annotated[str, typer.Option(help="It is created if it is missing.")] = "blockfed",
+    first: FirstOption = 0,
+    follow: FollowOption = False,
+    by_site: BySiteOption = True,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
+) -> None:
+    """Log the series of `monitoring tensorboard` to a new MLflow run."""
+    with Operator(directory) as operator:
+        name = operator.get_status(timeout).federation
+        with open_mlflow_run(tracking_uri, experiment, name) as write_points:
+            _export_series(SeriesReader(operator, first, by_site, timeout), write_points, follow)
+
+
+def _export_series(
+    reader: SeriesReader, write_points: Callable[[list[Point]], None], follow: bool
+) -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.suppress(*[KeyboardInterrupt] * follow):
+        while True:
+            try:
+                for points in reader.read_points():
+                    write_points(points)
+            except TimeoutError as error:
+                if not follow:
+                    raise
+                typer.echo(f"Retrying: {error}", err=True)
+            if not follow:
+                break
+            time.sleep(FOLLOW_INTERVAL_SECONDS)
+    print(f"Wrote {len(reader.created_times)} versions.")
 
 
 def _check_output_directory(directory: Path) -> None:
-    """Never replace another certificate, or mix two exports."""
+    """Never replace another certificate."""
     if directory.exists() and any(directory.iterdir()):
         raise ConfigurationError(f"{directory} already exists and is not empty")

@@ -1,41 +1,44 @@
-"""Writes the ledgers' metrics as TensorBoard scalars, with the version number as the step."""
+"""Writes TensorBoard scalars, with the version number as the step and a run for each site."""
 
+import struct
+import time
+from collections import defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 
-from blockfed.errors import ConfigurationError
-from blockfed.model.version import VersionRecord
+from blockfed.errors import ConfigurationError, require_extra
+from blockfed.server.monitoring.series import Point
+
+FILE_PATTERN = "events.out.tfevents.*.blockfed"
 
 
-def collect_scalars(records: Iterable[VersionRecord]) -> dict[int, tuple[float, dict[str, float]]]:
-    """Return the Unix time and the values by tag, by version. `records` are in ascending order."""
-    steps: dict[int, tuple[float, dict[str, float]]] = {}
-    for record in records:
-        ledger = record.ledger
-        scalars = {f"metrics/{name}": value for name, value in ledger.metrics.items()}
-        for name, health in ledger.blocks.items():
-            scalars[f"contributors/{name}"] = health.contributor_count
-            scalars[f"step_norm/{name}"] = health.step_norm
-        steps[record.manifest.number] = record.manifest.created_at, scalars
-        for number, summaries in ledger.evaluations.summaries.items():
-            for name, summary in summaries.items() if number in steps else ():
-                steps[number][1][f"evaluation/{name}"] = summary.mean
-                steps[number][1][f"evaluation_examples/{name}"] = summary.example_count
-    return steps
+class TensorBoardWriter:
+    """It appends the records itself, because a `FileWriter` keeps a thread for each run."""
 
+    def __init__(self, directory: Path) -> None:
+        """Delete an earlier export, and refuse a directory with any other file."""
+        require_extra("tensorboard", ["tensorboardX"])
+        paths = [path for path in directory.rglob("*") if not path.is_dir()]
+        if not all(path.match(FILE_PATTERN) for path in paths):
+            raise ConfigurationError(f"{directory} already exists and is not empty")
+        for path in paths:
+            path.unlink()
+        self._directory = directory
+        self._file_name = FILE_PATTERN.replace("*", f"{time.time():.6f}")
 
-def write_events(directory: Path, records: Iterable[VersionRecord]) -> None:
-    try:
-        from tensorboardX import FileWriter
-        from tensorboardX.proto.summary_pb2 import Summary
-    except ImportError:
-        detail = "install blockfed with its `tensorboard` extra"
-        raise ConfigurationError(f"the export needs tensorboardX; {detail}") from None
-    steps = collect_scalars(records)
-    writer = FileWriter(str(directory.absolute()))  # SummaryWriter would rewrite the tags
-    try:
-        for number, (created_at, scalars) in steps.items():
-            values = [Summary.Value(tag=tag, simple_value=value) for tag, value in scalars.items()]
-            writer.add_summary(Summary(value=values), number, created_at)
-    finally:
-        writer.close()
+    def write_points(self, points: Iterable[Point]) -> None:
+        from tensorboardX.proto.event_pb2 import Event
+        from tensorboardX.record_writer import masked_crc32c
+
+        contents: dict[str, bytearray] = defaultdict(bytearray)  # by site
+        for point in points:
+            event = Event(wall_time=point.created_at, step=point.number)
+            event.summary.value.add(tag=point.tag, simple_value=point.value)
+            payload = event.SerializeToString()
+            for part in (struct.pack("<Q", len(payload)), payload):
+                contents[point.site] += part + struct.pack("<I", masked_crc32c(part))
+        for site, content in contents.items():
+            directory = self._directory / "sites" / site if site else self._directory
+            directory.mkdir(parents=True, exist_ok=True)
+            with (directory / self._file_name).open("ab") as file:
+                file.write(content)
