@@ -24,7 +24,7 @@ import torch
 from torch import nn
 
 from benchmarks import token_recovery
-from benchmarks.token_scores import GradientScore, score_inputs
+from benchmarks.token_scores import GradientScore
 from blockfed import Client
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_federation, write_initial_model
@@ -146,13 +146,14 @@ def count_recovered_words(model, versions, public_features, candidate_features):
     """Return the most words that any score recovers from one version, and from all."""
     indexed = IndexedClassifier(model, torch.cat([public_features, candidate_features]))
     rows = torch.arange(len(indexed.features)).tensor_split([len(public_features)])
-    centered_features = candidate_features - candidate_features.mean(0)
+    unit_features = nn.functional.normalize(candidate_features - candidate_features.mean(0))
 
     def compute_scores(base, version):
         model.load_state_dict(base)
         steps = {name: version[name] - base[name] for name in base}
         correlations = GradientScore(indexed, ["fusion.0"], *rows, 0).compute_correlations(steps)
-        return correlations, score_inputs(steps["fusion.0.weight"], centered_features)
+        basis = torch.linalg.svd(steps["fusion.0.weight"], full_matrices=False).Vh
+        return correlations, (unit_features @ basis.T).square().sum(1)  # the share in the span
 
     def count_words(correlations, input_scores):
         return max(map(token_recovery.count_planted, (correlations.abs(), input_scores)))

@@ -13,6 +13,7 @@ from blockfed.site.dry_run import DryRun, UpdatePreview
 from blockfed.site.error_reports import report_error
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.site.rounds import RoundInfo
+from blockfed.site.statistics import report_statistics
 from blockfed.site.submission.cancellation import UpdateCancelledError
 
 __all__ = [
@@ -34,4 +35,5 @@ __all__ = [
     "Version",
     "VersionUnavailableError",
     "report_error",
+    "report_statistics",
 ]

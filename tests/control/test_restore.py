@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 from safetensors.numpy import load_file
 
-from blockfed import Client
+from blockfed import Client, report_statistics
 from blockfed.operator.audit import verify_history
 from blockfed.operator.invitation import is_invitation_expired
 from blockfed.operator.lineage import trace_influence
@@ -58,6 +58,7 @@ def original(tmp_path_factory):
         operator.name_version(1, "clinical", timeout=TIMEOUT)
         operator.pin_version(1, TIMEOUT)
         commit_versions(cluster, site, 2)
+        report_statistics(site, {"trunk": 40}, timeout=TIMEOUT)
         write_backup(operator, directory / "backup", TIMEOUT)
         operator.update_site("reader", is_read_only=True, weight_multiplier=2, timeout=TIMEOUT)
         cluster.enroll_site("newcomer")
@@ -130,6 +131,12 @@ def test_survivor_supplies_every_action_or_the_restore_names_it(incident, caplog
 def test_site_that_joined_after_the_backup_stays_revoked(incident):
     """A roster invites each name that the registry lacks."""
     assert incident.restore().sites["revoked-newcomer"].state is SiteState.REVOKED
+
+
+def test_backup_has_the_statistics(incident):
+    report = json.loads(incident.restore(False).values["statistics/trainer"])
+
+    assert report["example_counts"] == {"trunk": 40}
 
 
 def test_survivor_supplies_the_privacy_charges(incident):

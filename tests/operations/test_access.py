@@ -37,6 +37,7 @@ SITE_PATHS = {
     "/v1/masking",
     *("/v1/profile", "/v1/version", "/v1/version/lease", "/v1/update", "/v1/chunks", "/v1/renew"),
     "/v1/budget/merge",
+    "/v1/statistics",
     *("/v1/staging/put", "/v1/staging/list", "/v1/evaluation/report", "/v1/relay"),
     *("/v1/update/persist", "/v1/persisted/put", "/v1/witness", "/v1/round", "/v1/leader"),
     *("/v1/version/names", "/v1/announcement", "/v1/adoption", "/v1/error"),

@@ -59,6 +59,9 @@ def _describe_line(line: LogLine) -> str:
     if message := declaration or evaluation:
         parts.append(f"examples: {format_values(message.example_counts)}")
         parts.append(f"metrics: {format_values(message.metrics)}")
+    if report := record.statistics:
+        parts.append(f"examples: {format_values(report.example_counts)}")
+        parts.append(f"features: {', '.join(report.features) or 'none'}")
     if record.kind == "update":
         parts.append(f"{record.payload_bytes:,} bytes")
     if declaration and declaration.script_digest:

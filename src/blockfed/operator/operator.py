@@ -33,6 +33,7 @@ from blockfed.operator.model_card import ModelCard, build_model_card
 from blockfed.operator.registration import register_sites
 from blockfed.operator.roster import RosterEntry, build_entry
 from blockfed.operator.session import OperatorSession
+from blockfed.operator.statistics import DataCheck, build_data_check
 from blockfed.protocol import membership, operators
 from blockfed.protocol.control import (
     CHANGE_SETTINGS,
@@ -59,6 +60,7 @@ from blockfed.protocol.operators import (
     VersionNumber,
 )
 from blockfed.protocol.rpc import Call, Empty, Peer, Request, Role
+from blockfed.protocol.statistics import GET_STATISTICS
 from blockfed.protocol.study import SET_FINISHED, FinishRequest
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
@@ -90,6 +92,10 @@ class Operator(OperatorSession):
     ) -> list[audit.Contribution]:
         """Return each site's contribution to each block of version `number`."""
         return audit.list_contributions(self.get_record(number, timeout))
+
+    def get_statistics(self, timeout: float | None = None) -> DataCheck:
+        """Return the sites' statistics, pooled too, with outlying sites and the expected holds."""
+        return build_data_check(self.call(GET_STATISTICS, Empty(), timeout))
 
     def list_actions(self, timeout: float | None = None) -> list[Action]:
         """Return the whole audit log, oldest first."""

@@ -24,6 +24,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
 from blockfed.protocol.sites import Outcome
+from blockfed.protocol.statistics import StatisticsReport
 from blockfed.site.evaluation import (
     build_evaluation_request,
     list_unanswered_requests,
@@ -34,6 +35,7 @@ from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.private_versions import SiteReader
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
+from blockfed.site.statistics import Bins, prepare_report, send_report
 from blockfed.site.submission.delivery import PendingUpdate
 from blockfed.site.training_script import TrainingScript, compute_script_digest
 
@@ -364,6 +366,24 @@ class Client(SiteReader):
     def finish_evaluation_request(self, request: RequestedEvaluation) -> None:
         """Record in the site directory that `request` is answered."""
         record_answer(self.directory, request)
+
+    def report_statistics(
+        self,
+        example_counts: Mapping[str, int],
+        features: Mapping[str, Any] | None = None,
+        *,
+        bins: Bins | None = None,
+        timeout: float | None = None,
+    ) -> StatisticsReport:
+        """Send summaries of the site's data for `blockfed statistics`, and return what was sent.
+
+        `example_counts` has the distinct examples of one round by modality, label or block. Each
+        of `features` has one value for each example. Strings and booleans are counted by category.
+        Numbers give a mean and a standard deviation, and a histogram if `bins` has their edges.
+        Cells below the policy's `min_cell_count` are suppressed. Raises `PolicyError`.
+        """
+        prepared = prepare_report(self.directory, example_counts, features, bins)
+        return self.run_coroutine(send_report(self._leader, self.directory, prepared), timeout)
 
     def _cancel_lock_waits(self) -> None:
         """The interpreter joins the pool's threads. This repeats, because updates are retried."""

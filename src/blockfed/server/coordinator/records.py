@@ -38,6 +38,7 @@ ACCEPTANCE_PREFIX = "acceptances/"  # + site, and from feature level 4 "/" + bas
 MULTIPLIER_PREFIX = "multipliers/"  # + site: MultiplierHistory
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
 BUDGET_PREFIX = "budgets/"  # + site, and "/" + index for each further page: Charges
+STATISTICS_PREFIX = "statistics/"  # + site: SiteStatistics
 OBSERVATION_PREFIX = "observations/"  # + shard name: a part of the ObservationTable
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 

@@ -20,6 +20,7 @@ from blockfed.protocol.replicas import PROBE_WORKERS, VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.statistics import GET_STATISTICS, REPORT_STATISTICS
 from blockfed.protocol.study import REPORT_ERROR, SET_FINISHED
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_version
@@ -120,6 +121,8 @@ class Coordinator:
         self.add_route(router, evaluation.GET_EVALUATION_OVERVIEW, api.evaluation.get_overview)
         self.add_route(router, evaluation.REQUEST_EVALUATION, api.evaluation.request_evaluation)
         self.add_route(router, evaluation.SET_EXCLUDED, api.evaluation.set_excluded)
+        self.add_route(router, REPORT_STATISTICS, api.statistics.report_statistics)
+        self.add_route(router, GET_STATISTICS, api.statistics.get_statistics)
         self.add_route(router, MERGE_CHARGES, api.budget.merge_charges)
         self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)

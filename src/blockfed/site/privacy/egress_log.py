@@ -19,6 +19,7 @@ from blockfed.errors import BlockfedError
 from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Digest, Record
 from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.sites import Declaration, Refusal
+from blockfed.protocol.statistics import StatisticsReport
 from blockfed.storage.files import acquire_file_lock, sync_directory
 
 EGRESS_LOG_FILE_NAME = "egress.jsonl"
@@ -39,7 +40,7 @@ class Destination(Record):
 
 class EgressRecord(Record):
     time: datetime = Field(default_factory=lambda: datetime.now(UTC))
-    kind: Literal["update", "upload", "evaluation", "fault", "error"]
+    kind: Literal["update", "upload", "evaluation", "fault", "error", "statistics"]
     policy_digest: Digest  # the SHA-256 of `policy.toml`
     is_resumed: Annotated[bool, OMIT_IF_EMPTY] = False  # from an earlier process's outbox
     declaration: Annotated[Declaration | None, OMIT_IF_NONE] = None
@@ -47,6 +48,7 @@ class EgressRecord(Record):
     payload_digest: Annotated[Digest | None, OMIT_IF_NONE] = None
     destination: Annotated[Destination | None, OMIT_IF_NONE] = None  # of an upload to a region
     evaluation: Annotated[EvaluationRequest | None, OMIT_IF_NONE] = None
+    statistics: Annotated[StatisticsReport | None, OMIT_IF_NONE] = None
     fault: Annotated[Refusal | None, OMIT_IF_NONE] = None
     error_class: Annotated[str | None, OMIT_IF_NONE] = None
     epsilon: Annotated[float | None, OMIT_IF_NONE] = None  # spent so far, under a privacy budget

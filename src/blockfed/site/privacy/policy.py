@@ -43,7 +43,8 @@ TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget", "script_dig
 # docs/privacy-officer.md repeats this text verbatim.
 EGRESS_STATEMENT = (
     "What leaves a hospital: for each shared block that it trained, the change of the parameters "
-    "and the values of the buffers; its counts of examples and steps; the metrics that it reports; "
+    "and the values of the buffers; its counts of examples and steps; the metrics, and the "
+    "statistics of its data, that it reports; "
     "its duty cycle, link rate and any privacy budget; the SHA-256 digest of its training script; "
     "the class name of an exception that ends a job, never its message; and its name, public key "
     "and protocol messages. Records and private blocks are not sent, nor is the change of a known "
@@ -59,6 +60,12 @@ DEFAULT_POLICY = """\
 # allowed, including blocks that the operator appends to the model later.
 # allowed_blocks = ["trunk", "head"]
 # allowed_metrics = ["loss", "auc"]
+
+# The features whose statistics this site sends for the data check. The default is all.
+# allowed_statistics = ["age", "diagnosis"]
+
+# Those statistics show no group of fewer examples. The default is 11.
+# min_cell_count = 20
 
 # The figures that this site sends for the operator's monitoring. The default is all of them.
 # allowed_telemetry = ["duty_cycle", "link_rate", "privacy_budget", "script_digest", "error_class"]
@@ -113,8 +120,10 @@ class WithdrawnUpdateError(PolicyError):
 class SitePolicy(Record):
     allowed_blocks: tuple[str, ...] | None = None  # None: all
     allowed_metrics: tuple[str, ...] | None = None  # likewise
+    allowed_statistics: tuple[str, ...] | None = None  # likewise
     allowed_telemetry: tuple[TelemetryName, ...] | None = None  # likewise
     min_example_count: PositiveCount = 1
+    min_cell_count: PositiveCount = 11
     round_counts_to: PositiveCount = 1
     allowed_lookup_tables: tuple[str, ...] = ()
     # Conceals from the network how many values changed. It is off because frozen tensors are then
@@ -130,6 +139,9 @@ class SitePolicy(Record):
 
     def allows_telemetry(self, name: TelemetryName) -> bool:
         return self.allowed_telemetry is None or name in self.allowed_telemetry
+
+    def get_min_cell_count(self) -> int:
+        return max(self.min_cell_count, self.min_example_count, self.round_counts_to)
 
     def compute_weight_range(self, example_count: int) -> tuple[float, float]:
         """Return the lowest and the highest allowed weight of a block of a masked update."""
@@ -237,6 +249,18 @@ class PolicyFile:
         if names := _find_forbidden(metric_names, self.policy.allowed_metrics):
             self.refuse_egress(
                 f"the metrics {names} are not allowed", "Omit them, or add them to allowed_metrics"
+            )
+
+    def check_statistics(self, feature_names: Collection[str]) -> None:
+        if feature_names and self.policy.differential_privacy:
+            self.refuse_egress(
+                f"the statistics of {format_names(feature_names)} would bypass the noise",
+                "Report only example counts, because of [differential_privacy]",
+            )
+        if names := _find_forbidden(feature_names, self.policy.allowed_statistics):
+            self.refuse_egress(
+                f"the statistics of {names} are not allowed",
+                "Omit them, or add them to allowed_statistics",
             )
 
     def check_counts(self, counts: Mapping[str, int]) -> None:

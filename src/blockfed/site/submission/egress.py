@@ -13,6 +13,7 @@ from blockfed.client.fetch import Profile
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.sites import Declaration, Refusal, Telemetry
+from blockfed.protocol.statistics import StatisticsReport
 from blockfed.site.pinned_profile import pin_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record
@@ -128,6 +129,10 @@ class EgressGuard:
         policy_file.check_metrics(request.metrics)
         policy_file.check_counts(request.example_counts)
         return request
+
+    def log_statistics(self, policy_file: PolicyFile, report: StatisticsReport) -> None:
+        """`report` was built under `policy_file`."""
+        self._append_record(policy_file, kind="statistics", statistics=report)
 
     def is_rate_allowed(self) -> bool:
         try:

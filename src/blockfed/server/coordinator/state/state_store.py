@@ -183,8 +183,8 @@ class StateStore:
         await state_store.change_state(ClusterState.raise_feature_level, None)
         return state_store
 
-    async def read_values(self) -> dict[str, bytes]:
-        return await self._store.get_prefix("")
+    async def read_values(self, prefix: str = "") -> dict[str, bytes]:
+        return await self._store.get_prefix(prefix)
 
     async def read_retained_version(self, number: int) -> VersionRecord:
         self.state.check_retained(number)
@@ -450,6 +450,10 @@ class StateStore:
         )
         state = state.apply_retention(time.time(), self.lease_timer.list_live_leases(state))
         await self._save_state(state)
+
+    async def save_records(self, records: Mapping[str, Record]) -> None:
+        """Store `records` by key. No decision reads them, so this needs no lock."""
+        await run_to_completion(self._write_records(records))
 
     async def merge_charges(self, site: str, charges: Charges) -> Charges:
         return await store_charges(self._store, site, charges)

@@ -1,0 +1,1 @@
+"""Commands that check the sites' data and updates."""
