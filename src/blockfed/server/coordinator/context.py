@@ -132,6 +132,20 @@ class LeaderContext(LeaderTerm):
             self.refresh_update_bytes()
         return self.groups[name]
 
+    def list_known_groups(self) -> list[WorkerGroup]:
+        """Return all groups but the retired ones."""
+        placements = self.state_store.placements
+        return [g for g in self.groups.values() if g.pool.members or g.name in placements]
+
+    def can_retire_group(self, name: str) -> bool:
+        """Return whether the group is lost, and each of its workers is revoked or has moved."""
+        group, revoked_ids = self.groups[name], self.state_store.state.revoked_credentials
+        return not (group.is_active or group.pool.members) and all(
+            worker.credential_id in revoked_ids
+            or worker.address.node not in self.observations.lost_workers
+            for worker in self.state_store.placements[name].workers
+        )
+
     def list_members(self) -> list[WorkerEntry]:
         return [member for group in self.groups.values() for member in group.pool.members.values()]
 

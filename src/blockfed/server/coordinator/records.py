@@ -82,6 +82,10 @@ class RefusalRecord(Record):
         return f"{REFUSAL_PREFIX}{self.site}/{self.update_id}"
 
 
+def build_placement_key(group_name: str) -> str:
+    return PLACEMENT_PREFIX + group_name if group_name else PLACEMENT_KEY
+
+
 def build_persisted_key(site: str, update_id: str) -> str:
     return f"{PERSISTED_PREFIX}{site}/{update_id}"
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 from collections.abc import Awaitable, Sequence
+from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time, run_until_first
@@ -55,7 +56,7 @@ class RoundScheduler:
                 run_replays(context),
                 monitor_failed_replays(context),
                 run_repairs(context),
-                self._track_replica_regions(),
+                self._maintain_regions(),
                 *context.aggregation.list_control_loops(),
             )
         finally:
@@ -66,12 +67,16 @@ class RoundScheduler:
         self._schedulers[group] = GroupScheduler(self._context, group)
         await run_until_first(self._schedulers[group].run(), self._run_groups())
 
-    async def _track_replica_regions(self) -> NoReturn:
+    async def _maintain_regions(self) -> NoReturn:
         context = self._context
         while True:
             await asyncio.sleep(REGION_CHECK_SECONDS)
             if any(group.region for group in context.groups.values()):
                 await context.record_replica_regions()
+            for name in list(filter(context.can_retire_group, context.state_store.placements)):
+                await context.state_store.delete_placement(
+                    name, partial(context.can_retire_group, name)
+                )
 
     async def _run_steps(self) -> NoReturn:
         context, backoff = self._context, Backoff()

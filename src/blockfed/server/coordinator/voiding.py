@@ -26,7 +26,7 @@ async def discard_accumulators(
     }
     if not updates:
         return
-    is_partial = len(updates) < len(context.updates.folded)
+    is_partial = any(context.groups)  # a group with a name implies feature level 4
     scope = f" in group {format_names(group_names)}" if is_partial else ""
     logger.warning("voiding round %d%s: %s", state_store.round.number, scope, cause)
     void = BatchRecord(

@@ -100,7 +100,7 @@ async def get_regions(context: LeaderContext, peer: Peer, _: Empty) -> RegionLis
     if peer.role is Role.SITE:
         await context.get_enrolled_site(peer)
     addresses: dict[str, dict[str, Address]] = {}  # by region, then by node
-    for group in context.groups.values():
+    for group in context.list_known_groups():
         if group.region:
             # Also before their first assignment, or a site would rank the regions without it.
             members = sorted(group.pool.members.values(), key=lambda m: m.silent_seconds)

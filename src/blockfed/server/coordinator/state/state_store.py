@@ -415,9 +415,14 @@ class StateStore:
     @serialize_calls
     async def save_placement(self, placement: Placement) -> None:
         name = placement.group_name
-        key = keys.PLACEMENT_PREFIX + name if name else keys.PLACEMENT_KEY
-        await self._write_values({key: placement.encode()})
+        await self._write_values({keys.build_placement_key(name): placement.encode()})
         self.placements[name] = placement
+
+    @serialize_calls
+    async def delete_placement(self, group_name: str, is_still_valid: Callable[[], bool]) -> None:
+        if is_still_valid():
+            del self.placements[group_name]  # first, so that a concurrent assignment saves its own
+            await self._delete_keys([keys.build_placement_key(group_name)])
 
     @serialize_requests
     async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:

@@ -1,0 +1,122 @@
+"""What a fault of one group, or of a link between two, costs the other groups."""
+
+import asyncio
+
+import pytest
+
+from blockfed.protocol import control, membership
+from blockfed.server.coordinator.records import PLACEMENT_PREFIX
+from tests.deterministic import test_operator_commands
+from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
+from tests.deterministic.test_regions import run_scenario
+from tests.deterministic.test_regressions import connect_operator
+
+
+def get_context(simulation):
+    return simulation.cluster.find_leader().service.coordinator.context
+
+
+def list_workers(simulation, region):
+    return [node for node in simulation.cluster.workers if node.region == region]
+
+
+async def set_paused(simulation, is_paused):
+    request = control.PauseRequest(is_paused=is_paused)
+    await connect_operator(simulation).call(control.SET_PAUSED, request)
+
+
+async def accept_all_sites(simulation):
+    """Return the number of a paused round that has every site's update."""
+    await simulation.wait_for_progress()
+    await set_paused(simulation, True)
+    state_store, site_count = get_context(simulation).state_store, len(simulation.workload.sites)
+    await simulation.wait_until(
+        lambda: len(state_store.round.updates) == site_count, "every site is accepted"
+    )
+    simulation.region_auditor.staged_frame_counts.clear()
+    return state_store.round.number
+
+
+def list_resending_sites(simulation):
+    return {site for site, _, _ in simulation.region_auditor.staged_frame_counts}
+
+
+def test_new_leader_keeps_the_other_groups_sums_after_a_void():
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        simulation.auditor.faulty_regions.add("eu")
+        for node in list_workers(simulation, "eu"):
+            simulation.injector.crash_node(node, 1)
+        open_round = get_context(simulation).state_store.round
+        await simulation.wait_until(lambda: "eu" not in open_round.last_batch_ids, "eu is voided")
+
+        simulation.injector.crash_node(simulation.cluster.find_leader(), 1)
+        await asyncio.sleep(30)
+
+        assert list_resending_sites(simulation) == {"site-2", "site-5"}
+        await set_paused(simulation, False)
+        record = await wait_for_record(simulation, number)
+        assert len(record.ledger.updates) == len(simulation.workload.sites)
+
+    run_scenario(scenario)
+
+
+def test_revocation_voids_only_the_sites_group(monkeypatch):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        simulation.auditor.faulty_regions.add("eu")
+        simulation.workload.sites[5].node.crash()
+
+        request = membership.SiteName(name="site-5")
+        await connect_operator(simulation).call(membership.REVOKE_SITE, request)
+        await asyncio.sleep(15)
+
+        assert list_resending_sites(simulation) == {"site-2"}
+        await set_paused(simulation, False)
+        ledger = (await wait_for_record(simulation, number)).ledger
+        assert {s.name for s in simulation.workload.sites} - {*ledger.updates_by_site} == {"site-5"}
+        assert ledger.blocks["trunk"].contributor_count == len(ledger.updates)
+
+    monkeypatch.setattr(test_operator_commands, "run_scenario", run_scenario)
+    run_until_checked(scenario)
+
+
+@pytest.mark.parametrize(
+    ("unreachable_regions", "is_voided"),
+    [
+        pytest.param(["us"], False, id="eu becomes the root"),
+        pytest.param(["us", "eu"], True, id="no root reaches every sum"),
+    ],
+)
+def test_rounds_commit_while_only_the_leader_reaches_a_group(unreachable_regions, is_voided):
+    async def scenario(simulation):
+        injector, asia_workers = simulation.region_injector, list_workers(simulation, "asia")
+        await simulation.wait_for_progress()
+        simulation.auditor.faulty_regions.add("asia")
+        for region in unreachable_regions:
+            injector.block_links(asia_workers, list_workers(simulation, region))
+
+        await simulation.wait_for_progress()
+        injector.heal_region("asia")
+
+    assert bool(run_scenario(scenario).counts["voided_rounds"]) == is_voided
+
+
+def test_group_is_retired_once_its_workers_are_revoked():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.auditor.faulty_regions.add("asia")
+        key, consensus = PLACEMENT_PREFIX + "asia", simulation.cluster.consensus
+        for node in list_workers(simulation, "asia"):
+            node.crash()
+        await asyncio.sleep(30)
+        assert consensus.read_prefix(key)
+
+        for node in list_workers(simulation, "asia"):
+            request = membership.Revocation(name=node.name, credential_id=node.peer.credential_id)
+            await connect_operator(simulation).call(membership.REVOKE_CREDENTIAL, request)
+
+        await simulation.wait_until(lambda: not consensus.read_prefix(key), "asia is retired")
+        assert {group.name for group in get_context(simulation).list_known_groups()} == {"eu", "us"}
+
+    run_scenario(scenario)
