@@ -23,6 +23,7 @@ class Bug(NamedTuple):
     seeded_text: str
     fault_type: str
     promise: str  # that the checker must report
+    options: tuple[str, ...] = ()
 
 
 BUGS = {
@@ -71,6 +72,14 @@ BUGS = {
         "roll_back",
         "P2",
     ),
+    "group_counts_twice": Bug(
+        "server/worker/reduction.py",
+        "for i in sorted(terms))",
+        "for i in [*sorted(terms), *sorted(terms)[1:2]])",
+        "cut_region_link",
+        "P7",
+        ("--regions", "--round-seconds=3", "--faults=1"),
+    ),
 }
 
 
@@ -83,7 +92,7 @@ def run_with_bug(bug, directory):
     (package / bug.path).write_text(text.replace(bug.correct_text, bug.seeded_text))
     command = [sys.executable, "-m", "blockfed.testing.faults", "run", str(directory / "run")]
     result = subprocess.run(
-        [*command, "--faults=8", f"--only={bug.fault_type}"],
+        [*command, "--faults=8", f"--only={bug.fault_type}", *bug.options],
         env={**os.environ, "PYTHONPATH": str(directory)},
         capture_output=True,
         text=True,

@@ -113,3 +113,14 @@ tests:
         exp_alerts:
           - exp_labels: {node: a, severity: warning}
             exp_annotations: {summary: The certificate of a expires within a week.}
+  - name: a lost region, unless it returns at once
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_region_lost{federation="f",region="eu"}', values: 1 0 1 1}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BlockfedRegionLost}
+      - eval_time: 3m
+        alertname: BlockfedRegionLost
+        exp_alerts:
+          - exp_labels: {federation: f, region: eu, severity: warning}
+            exp_annotations: {summary: Region eu accepts no uploads.}

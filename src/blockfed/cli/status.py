@@ -97,6 +97,8 @@ def _print_status(status: ClusterStatus) -> None:
         ),
     )
     console.print()
+    if status.regions:
+        _print_regions(status)
     print_table(("node", "release", "state", ""), _list_node_rows(status))
     console.print(f"\nThe feature level is {status.feature_level}.")
     if status.sites_by_release:
@@ -108,6 +110,21 @@ def _print_status(status: ClusterStatus) -> None:
         print_table(("release", "sites", ""), rows)
     for alert in status.alerts:
         console.print(f"ALERT: {escape_text(alert)}", style="red")
+
+
+def _print_regions(status: ClusterStatus) -> None:
+    rows = (
+        (
+            name,
+            "lost" if region.is_lost else region.worker_count,
+            region.accepted_update_count,
+            ", ".join(region.replica_names),
+            "commits stop" if region.has_replica_majority else "a majority remains",
+        )
+        for name, region in status.regions.items()
+    )
+    print_table(("region", "workers", "accepted", "replicas", "without it"), rows)
+    console.print()
 
 
 def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str, str]]:
@@ -124,6 +141,7 @@ def _list_node_rows(status: ClusterStatus) -> list[tuple[str, str, str, str]]:
     for worker in status.workers:
         staged_megabytes = (worker.staged_memory_bytes + worker.staged_disk_bytes) / 1e6
         detail = f"owns {worker.chunk_count} chunks, {staged_megabytes:,.0f} MB staged"
+        detail += f", in {worker.region}" if worker.region else ""
         rows.append(
             (
                 str(worker.address),

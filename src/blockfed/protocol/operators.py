@@ -42,7 +42,7 @@ class LostWorker(Record):
 
 class RegionStatus(Record):
     replica_names: tuple[str, ...]
-    worker_count: int  # that answer
+    worker_count: int  # of the processes that own chunks
     accepted_update_count: int  # in the open round
     is_lost: bool  # it has had workers, and none of its groups accepts uploads
     has_replica_majority: bool  # so its loss would stop the federation

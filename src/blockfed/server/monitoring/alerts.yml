@@ -35,6 +35,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Metric {{ $labels.metric }} was worse than its best in the last {{ $value }} versions.
+      - alert: BlockfedRegionLost
+        expr: max by (federation, region) (blockfed_region_lost) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Region {{ $labels.region }} accepts no uploads.
       - alert: BlockfedReplicaLagging
         expr: >-
           max by (federation) (blockfed_latest_version)

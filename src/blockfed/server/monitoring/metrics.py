@@ -10,6 +10,7 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.monitoring import GET_HEALTH, GET_METRICS
 from blockfed.protocol.rpc import Router
+from blockfed.server.coordinator.api.region_status import describe_regions
 from blockfed.server.coordinator.api.status import (
     count_updates,
     describe_blocks,
@@ -91,6 +92,7 @@ def _collect_replica(replica: Replica) -> Iterator[Metric]:
     )
     if context:
         yield from _collect_round(context)
+        yield from _collect_regions(context)
         yield from _collect_evaluations(context)
 
 
@@ -125,6 +127,18 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     ):
         values_by_block = dict(zip(blocks, values, strict=True))
         yield _build_gauges(f"block_{name}", description, "block", values_by_block)
+
+
+def _collect_regions(context: LeaderContext) -> Iterator[Metric]:
+    regions = describe_regions(context)
+    for name, description, field in (
+        ("workers", "Worker processes that own chunks.", "worker_count"),
+        ("accepted_updates", "In the open round.", "accepted_update_count"),
+        ("lost", "1 while the region accepts no uploads.", "is_lost"),
+        ("replica_majority", "1 if its loss would stop every commit.", "has_replica_majority"),
+    ):
+        values = {region: getattr(status, field) for region, status in regions.items()}
+        yield _build_gauges(f"region_{name}", description, "region", values)
 
 
 def _collect_evaluations(context: LeaderContext) -> Iterator[Metric]:

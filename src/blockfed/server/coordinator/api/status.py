@@ -17,6 +17,7 @@ from blockfed.protocol.operators import BlockStatus, ClusterStatus, LostWorker, 
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Peer
 from blockfed.protocol.sites import UpdateState
+from blockfed.server.coordinator.api.region_status import describe_regions, list_region_alerts
 from blockfed.server.coordinator.api.study import list_site_errors, list_study_alerts
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import CAPACITY_COMMAND
@@ -61,6 +62,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
     state = state_store.state
     blocks, lost_workers = describe_blocks(context), _find_lost_workers(context)
     mask_nodes = {name: r if isinstance(r, str) else None for name, r in mask_replies.items()}
+    regions = describe_regions(context)
     alerts = {
         "round": _list_round_alerts(context)
         + _list_link_alerts(context)
@@ -71,7 +73,8 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
             *_list_regression_alerts(context),
             *_list_limit_alerts(state_store.round.parent.ledger),
         ],
-        "machines": _list_machine_alerts(context, replicas, lost_workers, mask_nodes),
+        "machines": list_region_alerts(regions)
+        + _list_machine_alerts(context, replicas, lost_workers, mask_nodes),
     }
     return ClusterStatus(
         federation=context.federation.name,
@@ -101,6 +104,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         feature_level=state.feature_level,
         sites_by_release=_group_sites_by_release(context),
         lost_workers=lost_workers,
+        regions=regions,
         mask_nodes=mask_nodes,
         weight_capacity=state_store.weight_capacity.value,
         alerts=tuple(alert for group in alerts.values() for alert in group),
@@ -202,6 +206,7 @@ def _describe_workers(context: LeaderContext) -> tuple[WorkerStatus, ...]:
         WorkerStatus(
             address=member.info.address,
             machine=member.info.machine,
+            region=member.info.region,
             release=member.info.release,
             is_assigned=worker_id in chunk_counts,
             chunk_count=chunk_counts.get(worker_id, 0),
