@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import logging
 import socket
 import sys
 import time
@@ -30,6 +31,7 @@ from blockfed.simulation.site import SimulatedSite, SiteConnection
 from blockfed.simulation.values import ValueTable
 from blockfed.simulation.versions import fetch_manifest
 from blockfed.storage.records import read_record
+from blockfed.transport import outage
 from blockfed.transport.runtime import tune_process
 
 CONNECT_BATCH_SIZE = 16
@@ -157,6 +159,7 @@ async def run_assignment(assignment: Assignment) -> None:
 
 def main() -> None:
     tune_process()
+    outage.logger.setLevel(logging.ERROR)  # the driver reports an outage once for all sites
     try:
         asyncio.run(run_assignment(read_record(Path(sys.argv[1]), Assignment)))
     except (BlockfedError, OSError) as error:
