@@ -42,3 +42,5 @@ A site without them skips the request. Evaluating with a newer head would report
 
 The worst site was first a part of each mean in `version show --json`. Two existing tests compare those objects whole, as a user's script might, so it has its own key.
 The first version pruned the cached ledgers of a requested version at each commit, which would have read 33 of them inside every commit.
+It also copied the private blocks after a schedule-free optimizer had entered its evaluation mode, and restored them after it had left it. That moved a weight
+by up to 0.005 in five rounds. Tests that count steps passed; comparing the weights with those of a run without requests found it.

@@ -183,6 +183,13 @@ def test_named_version_exports_with_its_private_blocks(federation, trained_site,
 
     load_model(model, path)
     assert read_values(model) == [[1, 0, 0]] * 2
+    with join_continuously(model := StepModel(), directory, COUNTS) as site:
+        train_steps(site, model, [2])
+    federation.operator.name_version(federation.commit_updates(), "unseen", timeout=TIMEOUT)
+    with Client(directory) as client:
+        client.export_site_model(path, "unseen", timeout=TIMEOUT)
+    load_model(model := StepModel(), path)
+    assert read_values(model) == [[1, 1, 1]] * 2
     later_site = federation.enroll_site()
     federation.operator.request_evaluation(number, TIMEOUT)
     assert read_next_job(federation, later_site, number)[1] == []

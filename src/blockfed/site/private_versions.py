@@ -12,8 +12,10 @@ from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_VERSION_NAMES, VersionNames
+from blockfed.site.privacy.policy import read_policy
 from blockfed.storage.model_file import ModelFile
 
+PRIVATE_FILE_NAME = "private.safetensors"  # the current values
 DIRECTORY_NAME = "private-versions"
 MAX_UNNAMED_BYTES = 2 << 30
 
@@ -40,6 +42,14 @@ def delete_unneeded_files(site_directory: Path, names: VersionNames) -> None:
                 path.unlink()
 
 
+def _select_private_path(site_directory: Path, version: VersionId) -> Path:
+    """A loop would load a version from after the site's last job with the current values."""
+    last_number = max(list_private_paths(site_directory).values(), default=version.number)
+    if version.number > last_number and not read_policy(site_directory).differential_privacy:
+        return site_directory / PRIVATE_FILE_NAME
+    return get_private_path(site_directory, version)
+
+
 class SiteReader(VersionReader):
     def export_site_model(
         self,
@@ -54,7 +64,7 @@ class SiteReader(VersionReader):
         version, layout = self._download_named_version(
             name, Path(path).parent, timeout, on_progress
         )
-        private_path, private_file = get_private_path(self.directory, version.id), None
+        private_path, private_file = _select_private_path(self.directory, version.id), None
         if private_path.exists():
             private_file = ModelFile(private_path)
         elif any(

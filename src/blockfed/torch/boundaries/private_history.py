@@ -16,7 +16,7 @@ from blake3 import blake3
 from torch import Tensor
 from torch.optim import Optimizer
 
-from blockfed.torch.boundaries.storage import PRIVATE_FILE_NAME
+from blockfed.site.private_versions import PRIVATE_FILE_NAME
 from blockfed.torch.optim.steps import (
     is_capturing_graph,
     list_parameters,

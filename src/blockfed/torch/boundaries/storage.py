@@ -15,11 +15,11 @@ from safetensors.torch import load_file, save_file
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
+from blockfed.site.private_versions import PRIVATE_FILE_NAME
 from blockfed.storage.files import TEMPORARY_SUFFIX, stage_file
 from blockfed.torch.optim.weight_copies import copy_tensors
 from blockfed.torch.tensors.arrays import compute_checksum
 
-PRIVATE_FILE_NAME = "private.safetensors"
 INITIAL_DIGEST_KEY = "blockfed.initial_digest"  # of the parameters that the first job started from
 MIN_CHECKPOINT_CORRELATION = 0.5
 

@@ -157,6 +157,7 @@ def _run_rounds(
                 break
         runner.constants.verify_tensors(is_last=True)
         _load_version(runner, None)
+        requests.answer_requests(reload_base, is_last=True)
 
 
 @termination.defer_exit()

@@ -57,12 +57,12 @@ class RequestRunner:
         self._current_values: dict[str, Tensor] = {}  # of the private blocks, while replaced
 
     @termination.defer_exit()
-    def answer_requests(self, load_base: Callable[[], None]) -> None:
+    def answer_requests(self, load_base: Callable[[], None], is_last: bool = False) -> None:
         """Call it with each new base, which `load_base` loads whole on every rank."""
         runner, ranks = self._runner, self._runner.ranks
         if ranks.is_owner:
             self._keep_private_blocks()
-        is_blocking = runner.is_finished or not self._queue  # at the final and the first version
+        is_blocking = is_last or runner.is_finished or not self._queue  # or the first version
         while self._callback:
             with termination.defer_exit(not ranks.is_owner):
                 ranks.wait_on_owner(partial(self._take_request, is_blocking))
@@ -113,14 +113,15 @@ class RequestRunner:
             tensors = binding.shared_tensors | binding.private_tensors
             if all(name in values and values[name].shape == x.shape for name, x in tensors.items()):
                 self._request = *item, private_values
+                self._current_values = {  # before a schedule-free optimizer changes its mode
+                    k: x.detach().to("cpu", copy=True) for k, x in binding.private_tensors.items()
+                }
                 return
             logger.warning(SKIP_MESSAGE, item[1].number, "it lacks tensors of the module")
 
     def _load_request(self) -> None:
         assert self._request is not None
         session: SiteSession = self._runner.progress.session
-        tensors = session.binding.private_tensors
-        self._current_values = {k: x.detach().to("cpu", copy=True) for k, x in tensors.items()}
         session.has_left_boundary = True  # no exit may save the version's older private blocks
         session.binding.load_version(self._request[1].tensors)
         self._write_private_blocks(self._request[2])
