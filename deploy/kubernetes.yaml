@@ -54,6 +54,7 @@ spec:
         - name: replica
           image: blockfed
           args: [replica, /volume/node]
+          # With several regions: env: [{name: BLOCKFED_REGION, value: eu}]
           securityContext: *restricted
           volumeMounts: *mounts
           resources:
@@ -131,6 +132,7 @@ spec:
           image: blockfed
           # The defaults are shares of the whole machine, not of the pod.
           args: [worker, /volume/node, --processes=4, --staging-memory=1400MiB]
+          # With several regions: env: [{name: BLOCKFED_REGION, value: eu}]
           securityContext: *restricted
           volumeMounts: *mounts
           resources:

@@ -10,6 +10,7 @@ from blockfed.cli.options import (
     DataOption,
     DirectoryOption,
     NodeArgument,
+    parse_name,
     parse_positive_number,
     parse_size,
 )
@@ -23,6 +24,16 @@ from blockfed.server.monitoring.logs import configure_logging
 from blockfed.storage.records import read_record
 
 MAX_LOCAL_WORKER_COUNT = 8
+
+RegionOption = Annotated[
+    str | None,
+    typer.Option(
+        parser=parse_name,
+        metavar="NAME",
+        envvar="BLOCKFED_REGION",
+        help="This machine's region. Each region aggregates its nearest sites' updates.",
+    ),
+]
 
 
 def start_cluster(
@@ -53,10 +64,12 @@ def create_node_processes(directory: Path, workers: int) -> list[NodeProcess]:
     return [NodeProcess(command) for command in commands]
 
 
-def start_replica(node_directory: NodeArgument, data_directory: DataOption = None) -> None:
+def start_replica(
+    node_directory: NodeArgument, data_directory: DataOption = None, region: RegionOption = None
+) -> None:
     """Run one replica, with its etcd member."""
     configure_logging(node_directory.name)
-    run_replica(node_directory, data_directory)
+    run_replica(node_directory, data_directory, region)
 
 
 def start_worker(
@@ -68,6 +81,7 @@ def start_worker(
     machine: Annotated[
         str | None, typer.Option(help="Workers that can fail together share it. Default: HOST.")
     ] = None,
+    region: RegionOption = None,
     staging_memory: Annotated[
         int | None, typer.Option(parser=parse_size, metavar="SIZE", help="For each process.")
     ] = None,
@@ -93,6 +107,7 @@ def start_worker(
         "address": address,
         "listen_host": get_listen_host(address.host) if has_new_host else None,
         "machine": machine,
+        "region": region,
         "process_count": processes,
         "staging_memory_bytes": staging_memory,
         "staging_disk_bytes": staging_disk,

@@ -10,6 +10,7 @@ import typer
 from pydantic import ByteSize, TypeAdapter, ValidationError
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.record import Name
 
 CHECKPOINT_HELP = "A safetensors file or a state dict; if sharded, its directory, index or a shard."
 DEFAULT_DIRECTORY = Path("federation")
@@ -58,6 +59,15 @@ def parse_positive_number(text: str) -> float:
     if not 0 < float(text) < math.inf:
         raise typer.BadParameter(f"{text} is not a positive number")
     return float(text)
+
+
+def parse_name(text: str) -> str:
+    try:
+        return TypeAdapter(Name).validate_python(text)
+    except ValidationError:
+        raise typer.BadParameter(
+            f"{text!r} is not a name: a letter or digit, then up to 63 of those or '.', '_', '-'"
+        ) from None
 
 
 def parse_size(text: str) -> int:

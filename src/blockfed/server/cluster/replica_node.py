@@ -44,9 +44,12 @@ DISK_THREAD_COUNT = min((os.cpu_count() or 1) + 12, 32)
 logger = logging.getLogger(__name__)
 
 
-def run_replica(directory: Path, data_directory: Path | None = None) -> None:
+def run_replica(
+    directory: Path, data_directory: Path | None = None, region: str | None = None
+) -> None:
     """Run until SIGTERM or SIGINT."""
     config = read_record(directory / nodes.REPLICA_FILE_NAME, ReplicaConfig)
+    config = config.replace(region=region or config.region)
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
     tune_process()
     with hold_lock(data_directory / REPLICA_LOCK_FILE_NAME):

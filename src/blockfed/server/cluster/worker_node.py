@@ -65,7 +65,7 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
             "--staging-disk": disk_bytes,
             "--weight": config.weight,
             "--data": data_directory,
-        }
+        } | ({"--region": config.region} if config.region else {})
         arguments = ["worker", str(directory), *(f"{k}={v}" for k, v in options.items())]
         ports = range(config.address.port, config.address.port + process_count)
         supervise_processes([NodeProcess([*arguments, f"--port={port}"]) for port in ports])
