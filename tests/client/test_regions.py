@@ -94,7 +94,7 @@ def test_allowed_regions_restrict_only_uploads(federation):
     assert federation.build_choice() == RegionChoice(
         preferred=("us", "asia"), allowed=("asia", "us")
     )
-    assert federation.build_choice(is_upload=False) == RegionChoice(preferred=("eu", "us", "asia"))
+    assert federation.build_choice(is_upload=False) == RegionChoice(preferred=("us", "asia", "eu"))
 
 
 def test_older_servers_get_no_choice_and_have_no_allowed_region(federation):

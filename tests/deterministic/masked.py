@@ -36,6 +36,7 @@ class MaskAuditor:
         self._requested_sets = {}  # likewise, for every request of a seal
         self._is_sealed = False
         self._members = {}  # of the open round, by site
+        self._group_names = {}  # by site
         self._lost_sites = set()
         self._cluster.fabric.step_observers.append(self._observe_step)
         self._cluster.fabric.frame_observers.append(self._check_frame)
@@ -85,11 +86,18 @@ class MaskAuditor:
                 resent_sites = self._lost_sites & {update.site for update in batch.updates}
                 self.counts["resent_members"] += len(resent_sites)
                 self._members |= {update.site: update for update in batch.updates}
+                self._group_names |= {update.site: batch.group_name for update in batch.updates}
                 self._lost_sites -= resent_sites
                 self._is_sealed |= bool(batch.sealed_sections)
                 if batch.discards_accumulators:
-                    self._members = self._members if self._is_sealed else {}
-                    self._lost_sites = set(self._members)
+                    names = batch.voided_groups or self._group_names.values()
+                    voided_sites = {s for s in self._members if self._group_names[s] in names}
+                    if self._is_sealed:
+                        self._lost_sites |= voided_sites
+                    else:
+                        self._members = {
+                            s: u for s, u in self._members.items() if s not in voided_sites
+                        }
         if BATCH_PREFIX in transaction.deleted_prefixes:
             if blocks := {b for s in self._lost_sites for b in self._members[s].example_counts}:
                 number, workload = (

@@ -72,9 +72,13 @@ class RegionSelector:
             if is_first:
                 await asyncio.wait([task])
         preferred_names = self.list_preferred_names()
-        allowed_names = self.get_allowed_names() if is_upload else None
+        allowed_names = self.get_allowed_names() if is_upload or preferred_names else None
         if allowed_names is not None:
-            preferred_names = [name for name in preferred_names if name in allowed_names]
+            first_names = [name for name in preferred_names if name in allowed_names]
+            if not is_upload:  # the leader then sees the site in one region, which any may replace
+                first_names += [name for name in preferred_names if name not in allowed_names]
+                allowed_names = None
+            preferred_names = first_names
         if not self._is_supported or (allowed_names is None and not preferred_names):
             return None
         return RegionChoice(

@@ -23,7 +23,7 @@ from blockfed.protocol.masks import (
 )
 from blockfed.protocol.rpc import Address, Empty
 from blockfed.protocol.sites import Declaration, Refusal, build_refusal
-from blockfed.protocol.workers import Unmasking
+from blockfed.protocol.workers import LIST_ACCUMULATORS, ListAccumulators, Unmasking, WorkerInfo
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.records import BatchRecord
 from blockfed.server.coordinator.rules.acceptances import Acceptance
@@ -86,7 +86,10 @@ class MaskedAggregation(Aggregation):
             return is_still_valid()  # the end of an outage restarts the extension
         context.set_activity("the mask service to check the round's envelopes")
         # After the seal, a member that has left the service's roster would hold all of its blocks.
-        if faults := await self.validate_updates(context.updates.members):
+        faults, _ = await run_all(
+            [self.validate_updates(context.updates.members), _confirm_groups(context)]
+        )
+        if faults:
             cause = f"the mask service refuses {format_names(faults)}"
             await refuse_accepted_updates(context, faults, cause)
         else:
@@ -137,6 +140,21 @@ class MaskedAggregation(Aggregation):
         if not state_store.round.is_sealed and (sites := state_store.list_voided_sites()):
             schedule.restart_extension("mask_outage")
             schedule.extend_for_sites(sites, get_monotonic_time())
+
+
+async def _confirm_groups(context: LeaderContext) -> None:
+    """Raise if a group is silent. After a seal, the loss of its members would hold blocks."""
+
+    def build_command(_: int, worker: WorkerInfo) -> ListAccumulators:
+        return ListAccumulators(
+            sequence_id=context.issue_sequence_id(), worker_id=worker.worker_id, last_batch_ids={}
+        )
+
+    if len(assignments := context.list_assignments()) > 1:
+        await run_all(
+            a.group.send_commands(a.placement.workers, LIST_ACCUMULATORS, build_command)
+            for a in assignments
+        )
 
 
 @contextlib.contextmanager

@@ -16,6 +16,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.rules.uploads import PendingUpload
+from blockfed.server.coordinator.updates.residency import check_residency
 from blockfed.server.coordinator.workers.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.workers.group import WorkerGroup
 from blockfed.server.coordinator.workers.group_choice import NO_CHOICE
@@ -30,6 +31,10 @@ async def advance_update(
     """`required_group` has the update's only source, and replaces the choice of a group."""
     state_store, declaration = context.state_store, request.declaration
     fault, is_validated = request.fault, False
+    if required_group is None:
+        context.observations.sites[site.name].allowed_regions = (
+            request.regions or NO_CHOICE
+        ).allowed
     while (status := await state_store.look_up_update(site.name, declaration)) is None:
         state_store.check_refusal_limit(site.name)
         if await context.aggregation.prepare_validation(declaration):
@@ -53,6 +58,8 @@ async def advance_update(
                 return _advance_upload(context, upload, request)
             faults = await context.aggregation.validate_updates({site.name: declaration})
             fault, is_validated = faults.get(site.name), True
+            if not (fault or _is_confirmed(context, site.name, declaration)):
+                fault = check_residency(context, site.name, declaration, group.region)
             continue
         if upload := context.updates.get_update(site.name, declaration.update_id).upload:
             if upload.completion:  # a refusal now would discard the whole fold
