@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from blockfed.protocol import masks, persistence, replicas, sites, workers
+from blockfed.transport.regions import RegionSelector
 from tests.deterministic.regions import create_region_config, run_with_regions
 from tests.deterministic.test_masked_rounds import get_hold_reasons
 from tests.deterministic.test_operator_commands import wait_for_record
@@ -130,6 +131,17 @@ def test_restricted_site_waits_for_its_region_and_still_fetches():
         assert update_id in list_counted_ids(simulation)
 
     run_scenario(scenario, allowed_regions={"site-2": ("eu",)})
+
+
+def test_upload_stays_in_its_group_while_no_preferred_region_is_active(monkeypatch):
+    monkeypatch.setattr(RegionSelector, "list_preferred_names", lambda _: ["retired"])
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+
+        assert set(simulation.region_auditor.staged_frame_counts.values()) == {1}
+
+    run_scenario(scenario)
 
 
 MASKED_STEPS = (

@@ -28,7 +28,8 @@ SAMPLE_COUNT = 3  # under a connection limit, the first includes a handshake
 # Queues only lengthen a round trip, so later rankings correct one that was made under load.
 MIN_REFRESH_SECONDS = 30
 MAX_REFRESH_SECONDS = 3600
-MAX_RETRY_SECONDS = 240  # while a region is unreachable
+MIN_RETRY_SECONDS = 2  # while a region is unreachable
+MAX_RETRY_SECONDS = 240
 
 logger = logging.getLogger(__name__)
 
@@ -142,6 +143,8 @@ class RegionSelector:
                 if address:  # one at a time, so that no sample waits for another's connection
                     seconds = min([await self._time_request(address) for _ in range(SAMPLE_COUNT)])
                     results[name] = min(seconds, results.get(name, math.inf))
+        if not self._probed_names.union(results).issuperset(offered_names):
+            self._schedule_refresh(MIN_RETRY_SECONDS)  # a new region may just be starting
         self._probed_names.update(offered_names)
         logger.info("round trips to the regions, in seconds: %s", results)
 

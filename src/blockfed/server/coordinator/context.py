@@ -166,11 +166,10 @@ class LeaderContext(LeaderTerm):
             return current
         counts = self.state_store.round.group_update_counts
         new = group_choice.select_upload_group(self.groups.values(), choice, counts)
-        return (
-            current
-            if current and current.is_active and new and new.region == current.region
-            else new
-        )
+        if not (current and new and current.is_active and choice.allows_region(current.region)):
+            return new
+        # A move by load alone would repeat at each request, because the upload is part of the load.
+        return new if new.region != current.region and new.region in choice.preferred else current
 
     def record_site_group(self, site: str, group: WorkerGroup) -> None:
         group.sites.add(site)
