@@ -110,6 +110,27 @@ def test_reads_continue_while_the_member_has_lost_its_read_index(tmp_path, monke
     run_scenario(tmp_path, "abc", scenario)
 
 
+def test_pending_request_fails_once_the_raft_leader_has_changed(tmp_path, monkeypatch):
+    get_status, has_request = EtcdGateway.get_status, asyncio.Event()
+
+    async def lose_request(gateway, request):
+        has_request.set()
+        await asyncio.Event().wait()
+
+    async def report_election(gateway):
+        status = await get_status(gateway)
+        return status.model_copy(update={"leader_id": status.leader_id + has_request.is_set()})
+
+    async def scenario(store):
+        monkeypatch.setattr(EtcdGateway, "transact", lose_request)
+        monkeypatch.setattr(EtcdGateway, "get_status", report_election)
+
+        with pytest.raises(StoreUnavailableError, match="leader changed"):
+            await asyncio.wait_for(store.transact(Transaction()), 60)
+
+    run_with_store(tmp_path, scenario)
+
+
 def test_store_refuses_lower_revision(tmp_path):
     async def scenario(cluster):
         async with cluster.open_store("a") as store:

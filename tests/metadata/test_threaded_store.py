@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 import pytest
 
@@ -55,10 +56,19 @@ def test_key_is_renewed_while_the_event_loop_is_blocked(run_as_leader, monkeypat
     run_as_leader(scenario)
 
 
-def test_leader_whose_event_loop_stays_blocked_is_replaced_and_fenced(run_as_leader):
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_leader_whose_event_loop_stays_blocked_is_replaced_and_fenced(
+    run_as_leader, monkeypatch, is_busy
+):
+    if not is_busy:  # a loop that uses no CPU time gets no extension, however long
+        monkeypatch.setattr(leadership_module, "MAX_BLOCKED_TIMEOUT_COUNT", math.inf)
+
     async def scenario(leadership, store, values):
         takeover = Election(store, "b", LEADER_TIMEOUT).acquire_leadership()
-        asyncio.run_coroutine_threadsafe(takeover, store.loop).result(TIMEOUT)  # blocks the loop
+        future = asyncio.run_coroutine_threadsafe(takeover, store.loop)
+        if is_busy:
+            wait_until(future.done, TIMEOUT)
+        future.result(TIMEOUT)  # blocks the loop
 
         with pytest.raises(LeadershipLostError):
             await leadership.write_transaction(Transaction(puts={"key": b"value"}))

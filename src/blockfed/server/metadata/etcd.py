@@ -1,13 +1,15 @@
 """`MetadataStore` on etcd."""
 
+import asyncio
+import contextlib
 import logging
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import NoReturn, Self, TypeVar
 
-from blockfed.concurrency import get_monotonic_time
+from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.server.metadata.binary import can_diverge, parse_version
 from blockfed.server.metadata.gateway import EtcdGateway, ReplyTooLargeError, create_session
 from blockfed.server.metadata.messages import (
@@ -24,6 +26,7 @@ from blockfed.server.metadata.store import StoreUnavailableError, Transaction, T
 Reply = TypeVar("Reply", RangeReply, TransactionReply)
 
 ALARM_CHECK_INTERVAL_SECONDS = 1.0
+ELECTION_CHECK_INTERVAL_SECONDS = 0.25
 BARRIER_KEY = "barrier"  # never written
 # After an election, etcd 3.4 may block a member's reads for 8 s. See journal/leader-election.md.
 LOGGED_READ_SECONDS = 10
@@ -65,6 +68,7 @@ class EtcdStore:
         self._highest_revisions = defaultdict[int, int](int)  # by history index
         self._alarm_check_time = -math.inf
         self._failed_at = -math.inf
+        self._raft_leader_id = 0  # as of the last status
 
     async def __aenter__(self) -> Self:
         self._session = create_session(self._credentials_directory)
@@ -132,7 +136,7 @@ class EtcdStore:
         gateway = EtcdGateway(self._session, self._endpoints[endpoint_index])
         try:
             await self._check_corruption_alarm(gateway)
-            reply = await send(gateway)
+            reply = await run_until_first(send(gateway), self._detect_election(gateway))
             # Guards against the stale reads that old etcd releases allow.
             if (revision := reply.header.revision) < min_revision:
                 detail = f"reply has {revision=}, but revision {min_revision} was seen before"
@@ -148,12 +152,23 @@ class EtcdStore:
         revisions[history_index] = max(revisions[history_index], revision)
         return reply
 
+    async def _detect_election(self, gateway: EtcdGateway) -> NoReturn:
+        """A request that a member has forwarded to a lost Raft leader would only time out."""
+        leader_id = self._raft_leader_id
+        while self._raft_leader_id == leader_id:
+            await asyncio.sleep(ELECTION_CHECK_INTERVAL_SECONDS)
+            with contextlib.suppress(StoreUnavailableError):
+                self._raft_leader_id = (await gateway.get_status()).leader_id
+            leader_id = leader_id or self._raft_leader_id
+        raise StoreUnavailableError(f"{gateway.url}: etcd's leader changed during the request")
+
     async def _check_corruption_alarm(self, gateway: EtcdGateway) -> None:
         """Under this alarm etcd refuses writes, but still serves reads from diverged members."""
         now = get_monotonic_time()
         if now - self._alarm_check_time < ALARM_CHECK_INTERVAL_SECONDS:
             return
         status = await gateway.get_status()
+        self._raft_leader_id = status.leader_id
         if self._is_external:
             self._check_release(gateway, status.version)
         if status.has_alarm("CORRUPT"):

@@ -10,7 +10,11 @@ import asyncio
 import contextlib
 import logging
 import random
+import threading
+import time
+from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
@@ -24,7 +28,7 @@ from blockfed.server.metadata.threaded_store import ThreadedStore, run_on_loop
 LEADER_KEY = "leader"
 POLL_INTERVAL_SECONDS = 0.25
 RENEWAL_INTERVAL_SECONDS = 0.5
-MAX_BLOCKED_TIMEOUT_COUNT = 3  # leader timeouts for which a blocked event loop keeps its term
+MAX_BLOCKED_TIMEOUT_COUNT = 3  # leader timeouts for which a busy event loop keeps its term
 DEFERRAL_SECONDS = 30  # longer than the term of a successor that resigns too
 RESIGNATION_TIMEOUT_SECONDS = 2
 MAX_KEY_PREFIX_BYTES = 32  # in an external etcd, with some slack for a longer sequence number
@@ -107,7 +111,8 @@ class Leadership:
         self._requested_at = get_monotonic_time()
         renewals = [self._renew_periodically()]
         if self._store_loop:
-            renewals.append(run_on_loop(self._store_loop, self._renew_while_blocked()))
+            renewal = self._renew_while_busy(_create_thread_clock())
+            renewals.append(run_on_loop(self._store_loop, renewal))
         try:
             await run_until_first(*renewals)
         finally:
@@ -122,12 +127,14 @@ class Leadership:
                 RENEWAL_INTERVAL_SECONDS,
             )
 
-    async def _renew_while_blocked(self) -> NoReturn:
-        """A failover would only move an overload, but it does replace a loop that never resumes."""
+    async def _renew_while_busy(self, get_cpu_seconds: Callable[[], float]) -> NoReturn:
+        """A failover would only move an overload, but it repairs a loop that uses no CPU time."""
         while True:
+            cpu_seconds = get_cpu_seconds()
             await asyncio.sleep(RENEWAL_INTERVAL_SECONDS)
             seconds = get_monotonic_time() - self._requested_at
-            if self._timeout / 4 < seconds < MAX_BLOCKED_TIMEOUT_COUNT * self._timeout:
+            is_late = self._timeout / 4 < seconds < MAX_BLOCKED_TIMEOUT_COUNT * self._timeout
+            if is_late and get_cpu_seconds() > cpu_seconds:
                 await self._write_serially(Transaction())
 
     async def _write_serially(self, transaction: Transaction) -> bool:
@@ -160,6 +167,13 @@ class Leadership:
         if result.actual[LEADER_KEY] == old_value:
             return False
         raise LeadershipLostError(f"another replica took over from epoch {self.epoch}")
+
+
+def _create_thread_clock() -> Callable[[], float]:
+    """Return a reader of this thread's CPU time. Without one, as on macOS, it is always busy."""
+    if not hasattr(time, "pthread_getcpuclockid"):
+        return time.monotonic
+    return partial(time.clock_gettime, time.pthread_getcpuclockid(threading.get_ident()))
 
 
 def _add_fence(transaction: Transaction, old: LeaderRecord, new: LeaderRecord) -> Transaction:
@@ -219,12 +233,18 @@ class Election:
         usual_timeout = self._timeout * random.uniform(1, 1.1)
         observed_value, observed_at = None, get_monotonic_time()
         deferring_until = observed_at + DEFERRAL_SECONDS * prefer_others
+        has_read_failed = False
         while True:
             timeout = usual_timeout * (2 if get_monotonic_time() < deferring_until else 1)
             try:
                 value = await self._store.get(LEADER_KEY)
-                if value != observed_value:
-                    observed_value, observed_at = value, get_monotonic_time()
+                if has_read_failed and observed_value:
+                    # The leader could not renew either, so it gets time to do so. A new value
+                    # proves nothing yet, because it may have been written before the outage.
+                    observed_at = max(observed_at, get_monotonic_time() - timeout / 2)
+                elif value != observed_value:
+                    observed_at = get_monotonic_time()
+                observed_value, has_read_failed = value, False
                 record = LeaderRecord.decode(value) if value else None
                 self.leader = record.replica if record else None
                 is_vacant = (
@@ -243,7 +263,5 @@ class Election:
                         self.leader = self._replica
                         return Leadership(self._store, new_record, self._timeout)
             except StoreUnavailableError:
-                self.leader = None
-                # The leader could not renew either, so it gets time to do so after the outage.
-                observed_at = max(observed_at, get_monotonic_time() - timeout / 2)
+                self.leader, has_read_failed = None, True
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
