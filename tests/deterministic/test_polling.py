@@ -7,9 +7,10 @@ import pytest
 from blockfed.protocol.control import SET_PAUSED, PauseRequest
 from blockfed.protocol.operators import GET_LATEST
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.sites import READ_CHUNKS, SUBMIT_UPDATE
+from blockfed.protocol.sites import GET_VERSION, READ_CHUNKS, SUBMIT_UPDATE
 from blockfed.server.coordinator.api import versions
 from tests.deterministic.config import BASE_PROBE
+from tests.deterministic.schedule import run_schedule
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 
 
@@ -34,6 +35,48 @@ def test_sites_of_a_large_federation_poll_less_often(monkeypatch):
         await simulation.wait_for_progress()
 
     run_scenario(scenario)
+
+
+def test_poll_for_an_outcome_answers_the_polls_for_the_next_version(monkeypatch):
+    monkeypatch.setattr(versions, "POLLING_SITES_PER_SECOND", len(BASE_PROBE.site_names) / 6)
+    paths, announcements = [], []
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        operator, node = connect_operator(simulation), simulation.workload.sites[0].node
+        await operator.call(SET_PAUSED, PauseRequest(is_paused=True))
+        await asyncio.sleep(20)
+        number = simulation.auditor.state.latest.number
+        old_fetch = node.loop.create_task(node.service.fetch_version(after=number - 1))
+        await simulation.wait_until(old_fetch.done, "a committed version is fetched", timeout=1)
+
+        def record_request(path, is_reply, caller, *_):
+            paths.extend([path] * (caller is node and not is_reply))
+
+        simulation.cluster.fabric.step_observers.append(record_request)
+        node.service._leader.on_announcement = announcements.append
+        fetch = node.loop.create_task(node.service.fetch_version(after=number))
+        await asyncio.sleep(30)
+
+        assert GET_VERSION.path not in paths
+        assert len(announcements) >= 4
+        assert not fetch.done()
+        await operator.call(SET_PAUSED, PauseRequest(is_paused=False))
+        await simulation.wait_until(
+            lambda: simulation.auditor.state.latest.number > number, "a commit"
+        )
+        await simulation.wait_until(fetch.done, "the next version is fetched", timeout=1)
+        assert fetch.result().number == number + 1
+
+    run_scenario(scenario)
+
+
+def test_schedules_keep_every_promise_with_shared_polls(monkeypatch):
+    monkeypatch.setattr(versions, "choose_poll_seconds", lambda _: 6)
+
+    results = [run_schedule(seed) for seed in range(8)]
+
+    assert [result.format_report() for result in results if result.failures] == []
 
 
 def test_sites_of_a_large_federation_wait_longer_for_a_busy_worker(monkeypatch):

@@ -192,6 +192,9 @@ class UpdateState(StrEnum):
     REFUSED = "refused"
 
 
+_UPDATE_STATES = frozenset(UpdateState)
+
+
 class Completion(Record):
     upload_id: SequenceId
     checksum: int
@@ -242,6 +245,24 @@ class RoutingReply(Record):
     is_paused: Annotated[bool, OMIT_IF_EMPTY] = False  # so that a waiting site can log the cause
 
 
+class VersionOffer(RoutingReply):
+    """A committed version, and the workers that serve its chunks."""
+
+    digest: Digest | None = None  # None: the wait ended without a new version
+    manifest_json: str | None = None  # None if `digest` is the request's `known_digest`
+    # From protocol version 4, in place of `manifest_json` if `known_digest` is the parent's.
+    manifest_delta: Annotated[str, OMIT_IF_EMPTY] = ""
+    routing: Routing | None = None  # None: no worker is available
+    region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # of those with a worker
+    modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
+    poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
+    attestation: Attestation | None = None  # of the latest version
+    announcement_digest: Annotated[str, OMIT_IF_EMPTY] = ""
+    feature_level: int = MIN_PROTOCOL_VERSION  # as in `SiteProfile`
+    upload_encodings: tuple[str, ...] = ()  # likewise
+    frozen_blocks: tuple[str, ...] = ()
+
+
 class UpdateStatus(RoutingReply):
     state: UpdateState
     plan: UploadPlan | None = None  # if uploading
@@ -249,11 +270,13 @@ class UpdateStatus(RoutingReply):
     refusal: Refusal | None = None  # if refused
     # If waiting: the site's earlier update that this one may be waiting for.
     awaited_update_id: Annotated[str, OMIT_IF_EMPTY] = ""
+    # If accepted, among many sites: the reply to an expired poll for the next version.
+    offer: Annotated[VersionOffer | None, OMIT_IF_NONE] = None
 
     @field_validator("state", mode="before")
     @classmethod
     def replace_unknown_state(cls, state: Any, info: ValidationInfo) -> Any:
-        return UpdateState.WAITING if is_unknown_code(state, list(UpdateState), info) else state
+        return UpdateState.WAITING if is_unknown_code(state, _UPDATE_STATES, info) else state
 
 
 class ChunkIndexes(Record):
@@ -294,24 +317,6 @@ class VersionRequest(WitnessReport):
     highest_seen: VersionId | None = None
     known_digest: Digest | None = None  # of a manifest that the site has
     regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
-
-
-class VersionOffer(RoutingReply):
-    """A committed version, and the workers that serve its chunks."""
-
-    digest: Digest | None = None  # None: the wait ended without a new version
-    manifest_json: str | None = None  # None if `digest` is the request's `known_digest`
-    # From protocol version 4, in place of `manifest_json` if `known_digest` is the parent's.
-    manifest_delta: Annotated[str, OMIT_IF_EMPTY] = ""
-    routing: Routing | None = None  # None: no worker is available
-    region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # of those with a worker
-    modalities: tuple[str, ...] = ()  # the calling site's, which an operator can change
-    poll_seconds: PollSeconds = POLL_SECONDS  # for the site's later requests
-    attestation: Attestation | None = None  # of the latest version
-    announcement_digest: Annotated[str, OMIT_IF_EMPTY] = ""
-    feature_level: int = MIN_PROTOCOL_VERSION  # as in `SiteProfile`
-    upload_encodings: tuple[str, ...] = ()  # likewise
-    frozen_blocks: tuple[str, ...] = ()
 
 
 class VersionNames(Record):

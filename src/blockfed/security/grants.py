@@ -10,7 +10,9 @@ def generate_grant_key() -> str:
 
 
 def sign_grant(claims: GrantClaims, key: str) -> Grant:
-    return Grant.sign_claims(claims, key.encode())
+    grant = Grant.sign_claims(claims, key.encode())
+    vars(grant)["claims"] = claims  # the cached property, which would decode a second copy
+    return grant
 
 
 def is_grant_authentic(grant: Grant, key: str) -> bool:

@@ -13,6 +13,8 @@ from pathlib import Path
 OLDEST_GENERATION = 2
 # Most requests then end before a collection examines them. Full ones keep about their default rate.
 THRESHOLDS = (20_000, 1, 1)
+# For a process whose cycles hold no payload: pauses are as long, but examine each object only once.
+SINGLE_PASS_THRESHOLD = 120_000
 SAMPLE_SECONDS = 1
 MAX_IDLE_CPU_FRACTION = 0.3
 MIN_INTERVAL_SECONDS = 10
@@ -25,13 +27,13 @@ MAX_LONG_PAUSE_DELAY_SECONDS = 3600
 
 
 @cache
-def defer_full_collections() -> None:
+def defer_full_collections(is_single_pass: bool = False) -> None:
     """Freeze the survivors of each automatic collection, and examine them again when idle."""
     has_frozen_objects = False
 
     def freeze_survivors(phase: str, info: dict[str, int]) -> None:
         nonlocal has_frozen_objects
-        if phase == "stop" and info["generation"] == OLDEST_GENERATION:
+        if phase == "stop" and (is_single_pass or info["generation"] == OLDEST_GENERATION):
             gc.freeze()
             has_frozen_objects = True
 
@@ -52,7 +54,7 @@ def defer_full_collections() -> None:
                 block_count = max(sys.getallocatedblocks(), 1)  # 0 with PYTHONMALLOC=malloc
                 seconds_per_block = (time.thread_time() - started_at) / block_count
 
-    gc.set_threshold(*THRESHOLDS)
+    gc.set_threshold(*((SINGLE_PASS_THRESHOLD,) if is_single_pass else THRESHOLDS))
     gc.callbacks.append(freeze_survivors)
     threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()
 

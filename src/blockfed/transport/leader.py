@@ -6,6 +6,7 @@ import math
 import random
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, cast
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -28,6 +29,7 @@ from blockfed.protocol.sites import (
     RoutingReply,
     SiteProfile,
     SubmitRequest,
+    UpdateStatus,
     VersionOffer,
     VersionRequest,
 )
@@ -37,6 +39,7 @@ from blockfed.transport.http.framing import decode_message
 from blockfed.transport.leader_watch import LeaderWatch
 from blockfed.transport.outage import OutageLog
 from blockfed.transport.regions import RegionSelector
+from blockfed.transport.shared_poll import SharedPoll
 
 CALL_TIMEOUT_FACTOR = 1.6  # on the duration of a poll
 CALL_TIMEOUT_SECONDS = POLL_SECONDS * CALL_TIMEOUT_FACTOR
@@ -75,6 +78,7 @@ class LeaderClient:
         self._outage_log = outage_log or OutageLog()
         self._relayed_until: dict[str, float] = {}  # by replica that led but was unreachable
         self._watch = LeaderWatch(network, replicas, self._select_reported_leader)
+        self._shared_poll = SharedPoll()
 
     @property
     def presumed_leader(self) -> Address:
@@ -104,12 +108,23 @@ class LeaderClient:
         timeout = timeout or self.poll_seconds * factor
         if not self._may_relay(endpoint):
             return await self._call_replicas(endpoint, request, timeout, authorize)
-        while True:
-            async with self._watch.interrupt_on_change(lambda: self.presumed_leader.node):
-                reply = await self._call_replicas(endpoint, request, timeout, authorize)
-                if isinstance(reply, VersionOffer):
-                    self.on_announcement(reply.announcement_digest)
-                return reply
+        reply: Any = None
+        if (
+            isinstance(request, VersionRequest)
+            and request.number is None
+            and request.after is not None
+        ):
+            reply = await self._shared_poll.wait_for_empty_offer(request.after, timeout)
+        with self._shared_poll.track_request(request):
+            while reply is None:
+                async with self._watch.interrupt_on_change(lambda: self.presumed_leader.node):
+                    reply = await self._call_replicas(endpoint, request, timeout, authorize)
+                    break
+        if isinstance(reply, VersionOffer):
+            self.on_announcement(reply.announcement_digest)
+        elif isinstance(reply, UpdateStatus) and isinstance(request, SubmitRequest):
+            self._shared_poll.record_status(request, reply)
+        return cast(Reply, reply)
 
     def move_replicas(self, addresses: Sequence[Address]) -> None:
         """Use `addresses` for the replicas of the same names, also in the running calls."""
@@ -209,6 +224,8 @@ class LeaderClient:
 
     def _select_next_replica(self, error: RequestError) -> None:
         """Move to the leader that `error` names, unless it just failed; else to the next one."""
+        if error.code is ErrorCode.UNAVAILABLE and error.node == self.presumed_leader.node:
+            return  # its term is starting
         self._candidates.rotate(-1)
         names = [address.node for address in self._candidates]
         if error.code is ErrorCode.NOT_LEADER and error.node in names:

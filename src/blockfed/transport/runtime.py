@@ -20,13 +20,15 @@ POPULATE_STEP_BYTES = 4 << 20  # each call blocks the process's changes of its m
 BASE_HEAP_BYTES = 1 << 30
 
 
-def tune_process(payload_bytes: int = 0, resident_bytes: int = 0) -> None:
+def tune_process(
+    payload_bytes: int = 0, resident_bytes: int = 0, *, is_replica: bool = False
+) -> None:
     """Tune a server or simulator process that expects to hold up to `payload_bytes` of payloads.
 
     A thread faults in the first `resident_bytes`, which the first round would otherwise wait for.
     A library never calls this in its user's process.
     """
-    defer_full_collections()
+    defer_full_collections(is_single_pass=is_replica)
     libc = ctypes.CDLL(None)
     if hasattr(libc, "mallopt") and hasattr(mmap, "MADV_HUGEPAGE"):
         _reserve_heap(libc, BASE_HEAP_BYTES + payload_bytes, resident_bytes)

@@ -51,7 +51,7 @@ def run_replica(
     config = read_record(directory / nodes.REPLICA_FILE_NAME, ReplicaConfig)
     config = config.replace(region=region or config.region)
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
-    tune_process()
+    tune_process(is_replica=True)
     with hold_lock(data_directory / REPLICA_LOCK_FILE_NAME):
         config = retain_external_etcd(config, data_directory)
         binary = None if config.external_etcd_endpoints else find_etcd_binary(config.etcd_binary)

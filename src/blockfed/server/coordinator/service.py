@@ -113,7 +113,7 @@ class Coordinator:
         self.add_route(router, GET_ROUND, api.rounds.get_round)
         self.add_route(router, sites.GET_MASKING_PARAMETERS, api.masking.get_masking_parameters)
         self.add_route(router, control.SET_WEIGHT_CAPACITY, api.masking.set_weight_capacity)
-        self.add_route(router, sites.SUBMIT_UPDATE, api.updates.submit_update)
+        self.add_route(router, sites.SUBMIT_UPDATE, _submit_update)
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
@@ -313,14 +313,30 @@ class Coordinator:
         if leader is None:
             raise RequestError(ErrorCode.NO_QUORUM, f"{self._name} cannot reach a majority")
         if leader == self._name:
-            raise RequestError(ErrorCode.UNAVAILABLE, f"{self._name} has not started to lead yet")
+            detail = f"{leader} has not started to lead yet"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail, node=leader)
         raise RequestError(ErrorCode.NOT_LEADER, f"the leader is {leader}", node=leader)
 
 
 async def _get_attested_version(
     context: LeaderContext, peer: Peer, request: sites.VersionRequest
 ) -> sites.VersionOffer:
-    offer = await api.versions.get_version(context, peer, request)
+    return _attest_offer(context, await api.versions.get_version(context, peer, request))
+
+
+async def _submit_update(
+    context: LeaderContext, peer: Peer, request: sites.SubmitRequest
+) -> sites.UpdateStatus:
+    """A shared poll delays the fetch by a round trip, so it is offered only among many sites."""
+    status = await api.updates.submit_update(context, peer, request)
+    poll_seconds = api.versions.choose_poll_seconds(len(context.state_store.sites))
+    if status.state is sites.UpdateState.ACCEPTED and poll_seconds > sites.POLL_SECONDS:
+        offer = sites.VersionOffer(poll_seconds=poll_seconds)
+        return status.replace(offer=_attest_offer(context, offer))
+    return status
+
+
+def _attest_offer(context: LeaderContext, offer: sites.VersionOffer) -> sites.VersionOffer:
     state = context.state_store.state
     attestation = context.attestations.attest_state()
     digest = state.announcement.digest
