@@ -25,7 +25,7 @@ from blockfed.protocol.rpc import (
     Role,
     Upload,
 )
-from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, VersionRequest
+from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, VersionOffer, VersionRequest
 from blockfed.transport.connections.connector import (
     open_stream,
     read_environment_proxy,
@@ -127,7 +127,10 @@ class HttpNetwork:
             with suppress(PollEvictedError):
                 post = self._post_request(address, endpoint, request, None, timeout, delay_seconds)
                 async with post as body:
-                    return await _read_reply(body, endpoint.reply_type)
+                    reply = await _read_reply(body, endpoint.reply_type)
+                if isinstance(reply, VersionOffer):  # a site's first request has the default
+                    self.pool.path.idle_timeout_factor = reply.poll_seconds / POLL_SECONDS
+                return reply
             delay_seconds = min(2 * delay_seconds or MIN_POLL_DELAY_SECONDS, MAX_POLL_DELAY_SECONDS)
             await asyncio.sleep(delay_seconds)
 

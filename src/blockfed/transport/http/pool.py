@@ -245,12 +245,13 @@ class ConnectionPool:
 
     def _start_idle_timer(self, stream: TlsStream, close: Callable[[], None]) -> None:
         loop = self._slots[stream].loop
-        deadline = loop.time() + IDLE_TIMEOUT_SECONDS * self.path.idle_timeout_factor
+        idle_since = loop.time()
 
         def close_if_limited() -> None:
             if self.limiter.has_known_limit or self._is_excess_stream(stream):
                 close()
             else:
+                deadline = idle_since + IDLE_TIMEOUT_SECONDS * self.path.idle_timeout_factor
                 self._idle_timers[stream] = loop.call_at(deadline, close)
 
         self._idle_timers[stream] = loop.call_later(LIMITED_IDLE_TIMEOUT_SECONDS, close_if_limited)
