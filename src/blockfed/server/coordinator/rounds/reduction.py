@@ -53,6 +53,8 @@ class Reducer:
         """Have the workers compute the new chunks. No group may run a step meanwhile."""
         context = self._context
         assignments = {a.group.name: a for a in context.list_assignments()}
+        if names := sorted(sealed.round.last_batch_ids.keys() - assignments.keys()):
+            raise RequestError(ErrorCode.MISSING_STATE, f"groups {names} have sums, but no workers")
         regions = {name: assignment.group.region for name, assignment in assignments.items()}
         candidates = list_root_candidates(sealed, regions, self._count_failures(assignments))
         excluded_blocks = [block for block, names in candidates.items() if not names]

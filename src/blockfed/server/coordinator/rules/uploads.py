@@ -244,6 +244,7 @@ def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:
         size += BYTES_PER_METRIC * len(upload.declaration.metrics)
         size += BYTES_PER_METRIC * len(upload.declaration.trained_counts)
         size += len(upload.declaration.unchanged_mask)
+        size += sum(map(len, upload.allowed_regions or ()))
         size += len(upload.declaration.envelope.encode()) if upload.declaration.envelope else 0
         if count and size > MAX_BATCH_BYTES:
             return uploads[:count]
