@@ -208,9 +208,9 @@ def test_running_totals_select_the_same_uploads_as_new_accounts(seed):
             table.remove_upload(upload)
         elif upload.state is UpdateState.UPLOADING:
             table.complete_upload(upload, object(), 0)
-        elif upload.state is UpdateState.COMPLETE and not upload.group:
-            group = generator.choice([CompactedUploads(index), *queue.list_groups()])
-            queue.add_to_group(upload, group, None)
+        elif upload.state is UpdateState.COMPLETE and not upload.compaction:
+            group = generator.choice([CompactedUploads(index), *queue.list_compactions()])
+            queue.add_to_compaction(upload, group, None)
             queue.set_summed_fraction(upload, generator.choice([0.5, 1]))
         arguments, use_disks = (0, 600 if index % 50 < 25 else 60, []), generator.random() < 0.9
         expected = build_admission(4.5, 4.5).select_uploads(

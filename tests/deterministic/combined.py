@@ -57,7 +57,7 @@ def force_mechanisms(config, has_compaction):
         (shard.Shard, "compact_uploads", lambda self, *rest: compactions(self, *rest)),
         (history, "RECENT_RECORD_COUNT", 1),
         (history, "MAX_CHAIN_LENGTH", 1),
-        (uploads, "MIN_GROUP_SIZE", 2),
+        (uploads, "MIN_COMPACTION_SIZE", 2),
         (uploads, "count_float32_updates", len),
         (WorkStealer, "_is_straggler", lambda _, queue, now: bool(queue.items)),
         (PrecisionSelector, "select_precision", _draw_precision),

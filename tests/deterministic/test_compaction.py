@@ -67,7 +67,7 @@ async def delay_batch_of_group(simulation, monkeypatch):
         return add_chunk(staging, upload, chunk, *arguments, **options)
 
     with monkeypatch.context() as patches:
-        patches.setattr(uploads, "MIN_GROUP_SIZE", SITE_COUNT)
+        patches.setattr(uploads, "MIN_COMPACTION_SIZE", SITE_COUNT)
         patches.setattr(uploads, "count_float32_updates", len)
         patches.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
         patches.setattr(uploads.UploadQueue, "is_batch_due", lambda *_: False)
@@ -145,7 +145,7 @@ def test_failed_compaction_is_repeated(monkeypatch):
 
     async def scenario(simulation):
         async with delay_batch_of_group(simulation, monkeypatch):
-            (group,) = get_context(simulation).updates.queues[DEFAULT_GROUP_NAME].list_groups()
+            (group,) = get_context(simulation).updates.queues[DEFAULT_GROUP_NAME].list_compactions()
             assert [command.group_id for command in failed_commands] == [group.id]
             assert not any(n.service.staging.memory_bytes for n in simulation.cluster.workers)
         await resume_federation(simulation)

@@ -54,14 +54,14 @@ def test_schedules_with_compacted_uploads_keep_every_promise(first_seed, monkeyp
 
     def is_batch_due(table, _, now):
         complete = table.list_complete_uploads()
-        return table.list_groups() or (complete and now - complete[0].completed_at > 0.8)
+        return table.list_compactions() or (complete and now - complete[0].completed_at > 0.8)
 
     def record_command(shard, command, staging):
         commands.append(command)
         return compact_uploads(shard, command, staging)
 
     monkeypatch.setattr(Shard, "compact_uploads", record_command)
-    monkeypatch.setattr(uploads, "MIN_GROUP_SIZE", 2)
+    monkeypatch.setattr(uploads, "MIN_COMPACTION_SIZE", 2)
     monkeypatch.setattr(uploads, "count_float32_updates", len)
     monkeypatch.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
     monkeypatch.setattr(uploads.UploadQueue, "is_batch_due", is_batch_due)
@@ -80,13 +80,14 @@ def test_group_with_a_revoked_member_is_sent_again_without_it(monkeypatch):
         await operator.call(control.SET_PAUSED, control.PauseRequest(is_paused=True))
         await simulation.wait_until(lambda: len(state_store.round.updates) == 4, "all are accepted")
         with monkeypatch.context() as patches:
-            patches.setattr(uploads, "MIN_GROUP_SIZE", 4)
+            patches.setattr(uploads, "MIN_COMPACTION_SIZE", 4)
             patches.setattr(uploads, "count_float32_updates", len)
             patches.setattr(uploads.UploadQueue, "has_waiting_uploads", True)
             patches.setattr(uploads.UploadQueue, "is_batch_due", lambda *_: False)
             await operator.call(CLOSE_ROUND, VersionNumber(number=state_store.round.number))
             await simulation.wait_until(
-                context.updates.queues[DEFAULT_GROUP_NAME].list_groups, "the uploads are compacted"
+                context.updates.queues[DEFAULT_GROUP_NAME].list_compactions,
+                "the uploads are compacted",
             )
             await asyncio.sleep(2)
             stagings = [node.service.staging for node in simulation.cluster.workers]

@@ -270,14 +270,16 @@ class LeaderContext(LeaderTerm):
         self.last_error = error
         # `prepare` does not compare the weights in a sum.
         if group and error.code is ErrorCode.MISSING_STATE:
-            self.dissolve_groups(group.uploads.list_groups())
+            self.dissolve_compactions(group.uploads.list_compactions())
         self.schedule.clear_cutoff()
 
     def set_assignment(self, group: WorkerGroup, new: Assignment | None) -> None:
         old, group.assignment = group.assignment, new
         group.assignment_signal.notify()
         # These sites were on time, but may now have to resend the chunks that moved.
-        uploads = {i: u for i, u in group.uploads.by_upload_id.items() if u.completion or u.group}
+        uploads = {
+            i: u for i, u in group.uploads.by_upload_id.items() if u.completion or u.compaction
+        }
         group.uploads.record_progress(uploads, now := get_monotonic_time())
         if old and new and old.placement != new.placement:
             self.schedule.extend_for_sites((upload.site for upload in uploads.values()), now)
@@ -288,11 +290,11 @@ class LeaderContext(LeaderTerm):
             group.is_active = True
             self.publish_changes(list(sites), group)
 
-    def dissolve_groups(self, groups: Iterable[CompactedUploads]) -> None:
+    def dissolve_compactions(self, compactions: Iterable[CompactedUploads]) -> None:
         """Have the members' sites, which were on time, ask for a new grant and resend."""
-        uploads = [upload for group in groups for upload in group.members]
+        uploads = [upload for compaction in compactions for upload in compaction.members]
         for upload in uploads:  # others' faults cost each at most one resend
-            self.updates.queues[upload.group_name].exclude_from_groups([upload])
+            self.updates.queues[upload.group_name].exclude_from_compactions([upload])
             self.updates.remove_upload(upload)  # its memory is no longer reserved
         if sites := [upload.site for upload in uploads]:
             self.schedule.extend_for_sites(sites, get_monotonic_time())

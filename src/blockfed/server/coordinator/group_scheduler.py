@@ -108,9 +108,9 @@ class GroupScheduler:
                 context.publish_changes([upload.site], self._group)
         # A member of a compaction that does not resend its chunks must not exclude the others.
         timeout = context.federation.cluster.worker_timeout_seconds
-        context.dissolve_groups(
+        context.dissolve_compactions(
             compaction
-            for compaction in self._group.uploads.list_groups()
+            for compaction in self._group.uploads.list_compactions()
             if compaction.is_stalled(now, timeout) or (is_closing and not compaction.is_complete)
         )
 

@@ -217,8 +217,10 @@ class UpdateTable:
             self._apply_upload_event(upload, Event.REMOVE)
             if upload.grant:
                 del self.queues[upload.group_name].by_upload_id[upload.grant.upload_id]
-        if (group := upload.group) and not any(member.state for member in group.members):
-            group.members.clear()  # a reference cycle would outlive the batch
+        if (compaction := upload.compaction) and not any(
+            member.state for member in compaction.members
+        ):
+            compaction.members.clear()  # a reference cycle would outlive the batch
 
     def _apply_upload_event(self, upload: PendingUpload, event: Event) -> None:
         old, upload.state = upload.state, UPLOAD_TRANSITIONS[upload.state, event]

@@ -21,7 +21,7 @@ MAX_BATCH_BYTES = 1 << 20  # the rest is for each update's fixed fields or its r
 # Upper bounds in JSON, which needs up to 6 bytes for each character of a metric's name.
 BYTES_PER_BLOCK = 275
 BYTES_PER_METRIC = 630
-MIN_GROUP_SIZE = 8  # a group's sums take the memory of one float32 update
+MIN_COMPACTION_SIZE = 8  # a compaction's sums take the memory of one float32 update
 GROUPED_DELAY_FACTOR = 4  # of the batch size and delay, while compaction frees the memory
 
 
@@ -70,14 +70,14 @@ class CompactedUploads:
         return any(upload.is_claimed for upload in self.members)
 
     def matches_members(self, members: Mapping["PendingUpload", FoldTerm]) -> bool:
-        """Return whether `members` has each of this group's, with its weights in the sums."""
+        """Return whether `members` has each of this compaction's, with its weights in the sums."""
         return all(
             upload in members and weights in (None, members[upload].term.weights)
             for upload, weights in self.members.items()
         )
 
     def is_stalled(self, now: float, timeout: float) -> bool:
-        """Return whether the group lacks a member that has staged no chunk within `timeout`."""
+        """Return whether a member is removed, or has staged no chunk within `timeout`."""
         return any(
             not upload.state or (not upload.completion and now - upload.progressed_at > timeout)
             for upload in self.members
@@ -106,7 +106,7 @@ class PendingUpload:
     completion: Completion | None = None
     completed_at: float = 0
     is_claimed: bool = False  # by a running batch or compaction
-    group: CompactedUploads | None = None
+    compaction: CompactedUploads | None = None
     summed_fraction: float = 0  # of its chunks, which need no staging space
 
 
@@ -120,16 +120,20 @@ class UploadQueue:
         self.by_state: dict[UpdateState, dict[PendingUpload, None]] = defaultdict(dict)
         self.changed: dict[PendingUpload, None] = {}  # since the last admission
         self.is_blocked = False  # the last admission left an upload waiting
-        self._groups: dict[CompactedUploads, None] = {}
-        self._ungroupable_ids: dict[str, str] = {}  # by site: an update ID
+        self._compactions: dict[CompactedUploads, None] = {}
+        self._excluded_ids: dict[str, str] = {}  # by site: an update ID
 
     def mark_changed(self, upload: PendingUpload) -> None:
         self.changed[upload] = None
 
-    def add_to_group(
-        self, upload: PendingUpload, group: CompactedUploads, weights: dict[str, float] | None
+    def add_to_compaction(
+        self, upload: PendingUpload, compaction: CompactedUploads, weights: dict[str, float] | None
     ) -> None:
-        upload.group, group.members[upload], self._groups[group] = group, weights, None
+        upload.compaction, compaction.members[upload], self._compactions[compaction] = (
+            compaction,
+            weights,
+            None,
+        )
         self.mark_changed(upload)
 
     def set_summed_fraction(self, upload: PendingUpload, fraction: float) -> None:
@@ -138,15 +142,15 @@ class UploadQueue:
             self.mark_changed(upload)
 
     def adopt_sums(self, upload: PendingUpload, prepared: PreparedUpload) -> None:
-        """Record how many chunks of `upload` the workers hold in a group's sums."""
+        """Record how many chunks of `upload` the workers hold in a compaction's sums."""
         summed_indexes = {index for part in prepared.parts for index in part.summed_indexes}
         self.set_summed_fraction(upload, len(summed_indexes) / max(prepared.chunk_count, 1))
         group_id = max((part.group_id for part in prepared.parts if part.group_id), default=None)
-        if group_id and upload.group is None:
-            group = next(
-                (g for g in self.list_groups() if g.id == group_id), CompactedUploads(group_id)
+        if group_id and upload.compaction is None:
+            compaction = next(
+                (g for g in self.list_compactions() if g.id == group_id), CompactedUploads(group_id)
             )
-            self.add_to_group(upload, group, None)
+            self.add_to_compaction(upload, compaction, None)
 
     def record_progress(self, upload_ids: Iterable[SequenceId], now: float) -> None:
         for upload_id in upload_ids:
@@ -154,37 +158,47 @@ class UploadQueue:
                 upload.active_at = upload.progressed_at = now
 
     def list_complete_uploads(self, max_count: int | None = None) -> list[PendingUpload]:
-        """Return the oldest uploads that a batch can take, which excludes incomplete groups."""
-        groups = {None, *(group for group in self.list_groups() if group.is_complete)}
-        uploads = (u for u in self.by_state[UpdateState.COMPLETE] if u.group in groups)
+        """Return the oldest uploads that a batch can take: none of an incomplete compaction."""
+        compactions = {
+            None,
+            *(compaction for compaction in self.list_compactions() if compaction.is_complete),
+        }
+        uploads = (u for u in self.by_state[UpdateState.COMPLETE] if u.compaction in compactions)
         return list(itertools.islice(uploads, max_count))
 
-    def list_groups(self) -> list[CompactedUploads]:
-        self._groups = {g: None for g in self._groups if any(upload.state for upload in g.members)}
-        return list(self._groups)
+    def list_compactions(self) -> list[CompactedUploads]:
+        self._compactions = {
+            g: None for g in self._compactions if any(upload.state for upload in g.members)
+        }
+        return list(self._compactions)
 
     @property
     def has_waiting_uploads(self) -> bool:
         return self.is_blocked and bool(self.by_state[UpdateState.WAITING])
 
-    def exclude_from_groups(self, uploads: Iterable[PendingUpload]) -> None:
-        self._ungroupable_ids |= {upload.site: upload.declaration.update_id for upload in uploads}
+    def exclude_from_compactions(self, uploads: Iterable[PendingUpload]) -> None:
+        self._excluded_ids |= {upload.site: upload.declaration.update_id for upload in uploads}
 
     def select_compaction(self) -> list[PendingUpload]:
-        """Return fast uploads whose memory others wait for: a new group, or an unfinished one."""
+        """Return fast uploads whose memory others wait for: a new or unfinished compaction."""
         complete = self.list_complete_uploads() if self.has_waiting_uploads else []
         uploads = [
             upload
             for upload in complete
-            if not (upload.is_claimed or upload.is_slow or upload.group)
-            and self._ungroupable_ids.get(upload.site) != upload.declaration.update_id
+            if not (upload.is_claimed or upload.is_slow or upload.compaction)
+            and self._excluded_ids.get(upload.site) != upload.declaration.update_id
         ]
-        if count_float32_updates(uploads := limit_batch(uploads)) >= MIN_GROUP_SIZE:
+        if count_float32_updates(uploads := limit_batch(uploads)) >= MIN_COMPACTION_SIZE:
             return uploads
-        groups = (
-            upload.group for upload in complete if upload.group and upload.summed_fraction < 1
+        compactions = (
+            upload.compaction
+            for upload in complete
+            if upload.compaction and upload.summed_fraction < 1
         )
-        return next((list(group.members) for group in groups if not group.is_claimed), [])
+        return next(
+            (list(compaction.members) for compaction in compactions if not compaction.is_claimed),
+            [],
+        )
 
     def is_batch_due(self, config: ClusterConfig, now: float) -> bool:
         """Return whether to fold now. A larger batch costs less backup traffic per update."""
@@ -192,7 +206,7 @@ class UploadQueue:
         if not complete:
             return False
         uploading_count = len(self.by_upload_id) - len(complete)
-        if self.has_waiting_uploads and any(u.group or u.is_claimed for u in complete):
+        if self.has_waiting_uploads and any(u.compaction or u.is_claimed for u in complete):
             return (
                 len(complete) >= GROUPED_DELAY_FACTOR * config.batch_size
                 or now - complete[0].completed_at
@@ -228,12 +242,16 @@ def claim_uploads(uploads: list[PendingUpload]) -> Iterator[None]:
 
 
 def select_batch(uploads: Iterable[PendingUpload]) -> list[PendingUpload]:
-    """Return the first unclaimed `uploads` that fit in one transaction, with their whole groups."""
-    units = (u.group.members if u.group else [u] for u in uploads if not u.is_claimed)
+    """Return the first unclaimed `uploads` that fit in a transaction, with whole compactions."""
+    units = (u.compaction.members if u.compaction else [u] for u in uploads if not u.is_claimed)
     candidates = list(dict.fromkeys(upload for unit in units for upload in unit))
     batch = limit_batch(candidates)
-    split_group = candidates[len(batch)].group if len(batch) < len(candidates) else None
-    return [upload for upload in batch if split_group is None or upload.group is not split_group]
+    split_compaction = candidates[len(batch)].compaction if len(batch) < len(candidates) else None
+    return [
+        upload
+        for upload in batch
+        if split_compaction is None or upload.compaction is not split_compaction
+    ]
 
 
 def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:

@@ -50,7 +50,7 @@ async def run_batch(
     accepted = {site: update for site, update in updates.items() if site not in faults}
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = build_members(staged_uploads, accepted)
-    if dissolve_mismatched_groups(context, staged_uploads, members):
+    if dissolve_mismatched_compactions(context, staged_uploads, members):
         return
     batch = BatchRecord(
         batch_id=context.issue_sequence_id(),
@@ -103,22 +103,24 @@ def build_members(
     return members
 
 
-def dissolve_mismatched_groups(
+def dissolve_mismatched_compactions(
     context: LeaderContext,
     uploads: Iterable[PendingUpload],
     members: Mapping[PendingUpload, FoldTerm],
 ) -> bool:
-    """Dissolve the groups whose sums hold a void update or weight. Returns True if any did."""
-    groups = dict.fromkeys(upload.group for upload in uploads if upload.group)
-    mismatched_groups = [group for group in groups if not group.matches_members(members)]
-    context.dissolve_groups(mismatched_groups)
-    return bool(mismatched_groups)
+    """Dissolve the compactions whose sums hold a void update or weight. True if any did."""
+    compactions = dict.fromkeys(upload.compaction for upload in uploads if upload.compaction)
+    mismatched_compactions = [
+        compaction for compaction in compactions if not compaction.matches_members(members)
+    ]
+    context.dissolve_compactions(mismatched_compactions)
+    return bool(mismatched_compactions)
 
 
 async def select_staged_uploads(
     context: LeaderContext, assignment: Assignment, uploads: Sequence[PendingUpload]
 ) -> dict[PendingUpload, PreparedUpload]:
-    """Return the undecided uploads that are fully staged, as are the others of their groups."""
+    """Return the undecided uploads that are fully staged, with their whole compactions."""
     completions = {upload: upload.completion for upload in uploads if upload.completion}
     results = await prepare_uploads(context, assignment, completions)
     checked_uploads = [
@@ -129,7 +131,9 @@ async def select_staged_uploads(
     # A site may have been revoked while another upload was checked.
     staged = {u: results[u] for u in checked_uploads if u.site in context.state_store.sites}
     return {
-        u: p for u, p in staged.items() if not u.group or u.group.members.keys() <= staged.keys()
+        u: p
+        for u, p in staged.items()
+        if not u.compaction or u.compaction.members.keys() <= staged.keys()
     }
 
 

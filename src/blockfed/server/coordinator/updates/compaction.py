@@ -1,7 +1,7 @@
 """Frees the staging memory of complete uploads before their batch. See journal/batch-latency.md.
 
-Workers replace a group's chunks with their weighted sums, which needs no transfer. This changes
-only soft state: a batch still validates each update, and the sites resend if it cannot use a group.
+Workers replace the uploads' chunks with their weighted sums, which needs no transfer. This changes
+only soft state: a batch still validates each update, and the sites resend if it cannot use a sum.
 The sums outlive a leader and an assignment; see journal/compaction-recovery.md.
 """
 
@@ -18,7 +18,7 @@ from blockfed.server.coordinator.rules.uploads import (
 )
 from blockfed.server.coordinator.updates.batch import (
     build_members,
-    dissolve_mismatched_groups,
+    dissolve_mismatched_compactions,
     select_staged_uploads,
     validate_uploads,
 )
@@ -55,20 +55,22 @@ async def _compact_uploads(
 ) -> None:
     staged_uploads = await select_staged_uploads(context, assignment, uploads)
     updates, faults = validate_uploads(context, staged_uploads)
-    assignment.group.uploads.exclude_from_groups(u for u in uploads if u.site in faults)
+    assignment.group.uploads.exclude_from_compactions(u for u in uploads if u.site in faults)
     members = build_members(
         staged_uploads, {site: u for site, u in updates.items() if site not in faults}
     )
-    if dissolve_mismatched_groups(context, staged_uploads, members):
+    if dissolve_mismatched_compactions(context, staged_uploads, members):
         return
-    groups = {upload.group for upload in members}  # `prepare` may have found an earlier leader's
-    if len(groups) != 1 or assignment.group.assignment is not assignment:
+    compactions = {
+        upload.compaction for upload in members
+    }  # `prepare` may have found an earlier leader's
+    if len(compactions) != 1 or assignment.group.assignment is not assignment:
         return
-    group = groups.pop() or CompactedUploads(context.issue_sequence_id())
-    if not group.members and len(members) < 2:
+    compaction = compactions.pop() or CompactedUploads(context.issue_sequence_id())
+    if not compaction.members and len(members) < 2:
         return
     for upload, member in members.items():
-        assignment.group.uploads.add_to_group(upload, group, member.term.weights)
+        assignment.group.uploads.add_to_compaction(upload, compaction, member.term.weights)
     workers = assignment.placement.workers
     await assignment.group.send_commands(
         workers,
@@ -77,7 +79,7 @@ async def _compact_uploads(
             sequence_id=context.issue_sequence_id(),
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
-            group_id=group.id,
+            group_id=compaction.id,
             members=tuple(member.build_term(worker_index) for member in members.values()),
         ),
         bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),

@@ -78,7 +78,7 @@ def _predict_weight_factor(context: LeaderContext, upload: PendingUpload) -> flo
 
 
 async def resume_uploads(context: LeaderContext, assignment: Assignment) -> None:
-    """Publish `assignment` with the surviving groups, and have sites resend the missing chunks."""
+    """Publish `assignment` with the surviving sums, and have sites resend the missing chunks."""
     completions = {
         upload: upload.completion for upload in assignment.group.uploads.by_upload_id.values()
     }

@@ -83,7 +83,7 @@ def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Dec
 
 def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool:
     if declaration.base.number < upload.declaration.base.number:  # it can only count first
-        return not (upload.is_claimed or upload.group)
+        return not (upload.is_claimed or upload.compaction)
     return not upload.completion and get_monotonic_time() - upload.active_at >= ABSENT_SITE_SECONDS
 
 

@@ -104,8 +104,10 @@ class Admission:
             uploads, self._deadline = dict.fromkeys((*self._demands, *uploads)), deadline
         for upload in sorted(uploads, key=lambda u: bool(u.state)):  # a removed one frees its key
             self._update_accounts(upload, now)
-        for group in dict.fromkeys(upload.group for upload in uploads if upload.group):
-            self._charge_group(group)
+        for compaction in dict.fromkeys(
+            upload.compaction for upload in uploads if upload.compaction
+        ):
+            self._charge_compaction(compaction)
         if self._update_idle_state(reports, now) and use_disks:
             self._move_overdue_uploads(uploads, now)
         used_memory, used_disk, used_late_disk = self._used
@@ -169,7 +171,7 @@ class Admission:
 
         def is_revocable(upload: PendingUpload) -> bool:
             is_stalled = now - upload.progressed_at > OVERCOMMIT_STALL_SECONDS
-            return is_stalled and not (upload.completion or upload.group or upload.is_claimed)
+            return is_stalled and not (upload.completion or upload.compaction or upload.is_claimed)
 
         for upload in sorted(admitted, key=lambda u: (not u.completion, u.granted_at)):
             size = self._get_staged_size(upload)
@@ -213,12 +215,12 @@ class Admission:
         else:
             self._add_charge(upload, self._get_staged_size(upload), DISK)
 
-    def _charge_group(self, group: CompactedUploads) -> None:
-        self._used -= self._charges.pop(group, 0)
-        if sizes := [self._demands[u].fraction_size for u in group.members if u.state]:
-            blocks = {block for u in group.members for block in u.declaration.example_counts}
+    def _charge_compaction(self, compaction: CompactedUploads) -> None:
+        self._used -= self._charges.pop(compaction, 0)
+        if sizes := [self._demands[u].fraction_size for u in compaction.members if u.state]:
+            blocks = {block for u in compaction.members for block in u.declaration.example_counts}
             size = sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
-            self._add_charge(group, size + np.max(sizes, axis=0), MEMORY)
+            self._add_charge(compaction, size + np.max(sizes, axis=0), MEMORY)
 
     def _add_charge(
         self, holder: PendingUpload | CompactedUploads, size: NDArray[np.int64], *rows: int
