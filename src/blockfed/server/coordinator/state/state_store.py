@@ -17,7 +17,7 @@ from collections.abc import (
 )
 from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar
 
-from blockfed.concurrency import run_to_completion
+from blockfed.concurrency import run_all, run_to_completion
 from blockfed.model.config import MAX_STALENESS_LIMIT, EncodingSettings, SecureAggregationConfig
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
@@ -159,23 +159,32 @@ class StateStore:
         latest = await history.read_record(state.latest)
         open_round = OpenRound(layout.select_extensions(latest.manifest.extensions), latest)
         state_store = cls(store, leadership, history, state, open_round, secure_aggregation)
-        site_values = (await store.get_prefix(keys.SITE_PREFIX)).values()
+        values = await _read_prefixes(
+            store,
+            keys.SITE_PREFIX,
+            keys.MULTIPLIER_PREFIX,
+            keys.ACTION_PREFIX,
+            keys.EVALUATION_PREFIX,
+            keys.PLACEMENT_KEY,
+            keys.OBSERVATION_PREFIX,
+        )
+        site_values = values[keys.SITE_PREFIX].values()
         state_store._index_sites([SiteRecord.decode(value) for value in site_values])
         await state_store._load_updates(store)
         if secure_aggregation:
             await state_store._load_weight_capacity(store)
         state_store._multipliers = {
             key.removeprefix(keys.MULTIPLIER_PREFIX): MultiplierHistory.decode(value)
-            for key, value in (await store.get_prefix(keys.MULTIPLIER_PREFIX)).items()
+            for key, value in values[keys.MULTIPLIER_PREFIX].items()
         }
-        actions = map(Action.decode, (await store.get_prefix(keys.ACTION_PREFIX)).values())
+        actions = map(Action.decode, values[keys.ACTION_PREFIX].values())
         state_store.actions = list_new_actions(open_round.parent.ledger, actions)
-        report_values = (await store.get_prefix(keys.EVALUATION_PREFIX)).values()
+        report_values = values[keys.EVALUATION_PREFIX].values()
         reports = map(EvaluationReport.decode, report_values)
         state_store.evaluations = open_round.parent.ledger.evaluations.list_new_reports(reports)
-        placement_values = (await store.get_prefix(keys.PLACEMENT_KEY)).values()  # of all groups
+        placement_values = values[keys.PLACEMENT_KEY].values()  # of all groups
         state_store.placements = {p.group_name: p for p in map(Placement.decode, placement_values)}
-        state_store.observations = ObservationTable(await store.get_prefix(keys.OBSERVATION_PREFIX))
+        state_store.observations = ObservationTable(values[keys.OBSERVATION_PREFIX])
         state_store.observations.record_version(latest)
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
@@ -533,16 +542,23 @@ class StateStore:
 
     async def _load_updates(self, store: MetadataStore) -> None:
         """Repeat the events that etcd has recorded, in their order."""
-        for key, value in (await store.get_prefix(keys.ACCEPTANCE_PREFIX)).items():
+        values = await _read_prefixes(
+            store,
+            keys.ACCEPTANCE_PREFIX,
+            keys.BATCH_PREFIX,
+            keys.REFUSAL_PREFIX,
+            keys.PERSISTED_PREFIX,
+        )
+        for key, value in values[keys.ACCEPTANCE_PREFIX].items():
             record = self._stored_acceptances[key] = Acceptance.decode(value)
             update = self.updates.get_update(record.update.site, record.update.update_id)
             self.updates.apply_event(update, Event.RESTORE, record)
-        for value in (await store.get_prefix(keys.BATCH_PREFIX)).values():
+        for value in values[keys.BATCH_PREFIX].values():
             self.round.append_batch(BatchRecord.decode(value), self.sites)
             await asyncio.sleep(0)  # a large round takes longer than the leader timeout
-        refusal_values = (await store.get_prefix(keys.REFUSAL_PREFIX)).values()
+        refusal_values = values[keys.REFUSAL_PREFIX].values()
         self.updates.refuse_updates(map(RefusalRecord.decode, refusal_values))
-        for value in (await store.get_prefix(keys.PERSISTED_PREFIX)).values():
+        for value in values[keys.PERSISTED_PREFIX].values():
             self.updates.set_persisted(PersistedUpdate.decode(value), is_stored=True)
 
     def _is_from_open_round(self, acceptance: Acceptance) -> bool:
@@ -681,6 +697,11 @@ class StateStore:
             for (site, update_id), refusal in refusals.items()
         )
         return {record.key: record for record in records}
+
+
+async def _read_prefixes(store: MetadataStore, *prefixes: str) -> dict[str, dict[str, bytes]]:
+    """Read concurrently, because each read is a round trip to a quorum, which may span regions."""
+    return dict(zip(prefixes, await run_all(map(store.get_prefix, prefixes)), strict=True))
 
 
 def _set_voided_sites(state: ClusterState, sites: Iterable[str]) -> ClusterState:
