@@ -6,6 +6,7 @@ import pytest
 
 from blockfed.protocol import control, membership
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
+from blockfed.server.coordinator.workers.admission import Admission
 from tests.deterministic import test_operator_commands
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
 from tests.deterministic.test_regions import run_scenario
@@ -58,6 +59,29 @@ def test_new_leader_keeps_the_other_groups_sums_after_a_void():
         record = await wait_for_record(simulation, number)
         assert len(record.ledger.updates) == len(simulation.workload.sites)
 
+    run_scenario(scenario)
+
+
+def test_lost_groups_sites_queue_behind_the_open_rounds_uploads(monkeypatch):
+    compute_demand, cohorts = Admission._compute_demand, {}
+
+    def record_cohort(admission, upload, *arguments):
+        demand = compute_demand(admission, upload, *arguments)
+        cohorts[upload.site] = demand.priority[0]
+        return demand
+
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        simulation.auditor.faulty_regions.add("asia")
+        for node in list_workers(simulation, "asia"):
+            simulation.injector.crash_node(node, 20)
+
+        await simulation.wait_until(lambda: list_resending_sites(simulation), "site-6 resends")
+
+        assert cohorts.pop("site-6") > max(cohorts.values())
+        await set_paused(simulation, False)
+
+    monkeypatch.setattr(Admission, "_compute_demand", record_cohort)
     run_scenario(scenario)
 
 

@@ -76,7 +76,7 @@ class Schedule:
         elif self._cutoff is None:
             self.due_at = now if self.due_at is None else self.due_at
             is_extended = now < self.due_at + self._extension_seconds and any(
-                now < until and site not in accepted_sites and not self._is_excused(site)
+                now < until and site not in accepted_sites and not self.is_excused(site)
                 for site, until in self._awaited_until.items()
             )
             is_extended |= has_returning_member and now < self.due_at + self._duration_seconds
@@ -89,10 +89,10 @@ class Schedule:
         return (
             bool(accepted_sites)
             and 0 < len(sites) <= max_count
-            and all(site in accepted_sites or self._is_excused(site) for site in sites)
+            and all(site in accepted_sites or self.is_excused(site) for site in sites)
         )
 
-    def _is_excused(self, site: str) -> bool:
+    def is_excused(self, site: str) -> bool:
         return any(site in sites for sites in self.excused_sites.values())
 
     def clear_cutoff(self) -> None:

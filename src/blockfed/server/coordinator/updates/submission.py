@@ -95,6 +95,8 @@ def _start_upload(
     # In the first round of a term, it may have waited under other leaders since its base.
     if (round_number := context.state_store.round.number) > context.first_round_number:
         upload.declared_staleness = round_number - 1 - declaration.base.number
+    if context.schedule.is_excused(site.name):  # it queues behind the sites that the round awaits
+        upload.declared_staleness = round_number - declaration.base.number
     context.updates.start_upload(upload)
     group.admission_signal.notify()
     return upload
@@ -121,7 +123,8 @@ def _advance_upload(
     upload.bytes_per_second = request.upload_bytes_per_second
 
     if upload.grant is None or group.routing is None:
-        upload.is_confirmed = _is_confirmed(context, upload.site, upload.declaration)
+        is_awaited = not context.schedule.is_excused(upload.site)
+        upload.is_confirmed = is_awaited and _is_confirmed(context, upload.site, upload.declaration)
         return UpdateStatus(state=UpdateState.WAITING)
     completion = request.completion
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
