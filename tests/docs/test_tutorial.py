@@ -1,6 +1,7 @@
 """Run the files and commands of docs/tutorial.md, except its installation step."""
 
 import contextlib
+import hashlib
 import os
 import re
 import signal
@@ -15,6 +16,11 @@ from blockfed.testing.ports import HOST, PortReservations
 PAGE = (Path(__file__).parents[2] / "docs" / "tutorial.md").read_text()
 # httpcore2 2.19 passes the timeout to epoll, which raises OverflowError above 2**31 ms.
 MAX_HUB_TIMEOUT_SECONDS = 2_000_000
+EVALUATE_EXPORT = """python -c "
+import data, model, safetensors.torch
+safetensors.torch.load_model(module := model.ScoreReader(), 'release.safetensors')
+print('exported:', *data.compute_accuracies(module, data.load_partition(4)).values())"
+"""
 
 
 def extract_code(language):
@@ -63,13 +69,20 @@ def test_tutorial_trains_both_modalities_and_exports_the_model(tmp_path, address
     write_page_files(tmp_path)
     script = extract_code("sh").replace("blockfed init", f"blockfed init {address_options}")
 
-    output = run_script(script, tmp_path)
+    output = run_script(script + EVALUATE_EXPORT, tmp_path)
 
     assert "Traceback" not in output, output
-    expected_lines = extract_code("text").splitlines()
-    assert len(expected_lines) == 3
-    assert all(line in output for line in expected_lines), output
-    for modality in ["image", "report"]:
-        accuracies = dict(re.findall(rf"(\w+)\.safetensors {modality}_accuracy (\S+)", output))
-        assert float(accuracies["initial"]) < 0.3
-        assert float(accuracies["trained"]) > 0.85
+    assert re.search(r"encoder.report.*16,?384", output.split("Every job has ended")[1])
+    card = (tmp_path / "model-card.md").read_text()
+    for block, indexes in [("classifier", "0123"), ("encoder.image", "012"), ("encoder.report", "013")]:
+        table = card.split(f"Contributors to {block}\n")[1].split("###")[0]
+        assert re.findall(r"hospital-(\d) \| 4 ", table) == list(indexes)
+    assert hashlib.sha256((tmp_path / "train.py").read_bytes()).hexdigest() in card
+    assert "| 0 | 4 | encoder\\_rate | 0.0002 |" in card
+    accuracies = re.findall(r"^hospital-4 +(\S+) +(\S+) +359", output, re.MULTILINE)
+    exported_accuracies = output.rsplit("exported:")[-1].split()
+    assert len(accuracies) == 2
+    for (initial, trained), exported in zip(accuracies, exported_accuracies, strict=True):
+        assert float(initial) < 0.3
+        assert float(exported) == pytest.approx(float(trained), abs=0.01)
+        assert float(exported) > 0.85
