@@ -11,26 +11,44 @@ from blockfed.simulation.population import SitePlan
 
 
 class RoundFigures(Record):
-    """docs/simulation.md defines each field. None: not applicable, or not measurable."""
+    """docs/simulation.md defines the turnaround. None: not applicable, or not measurable."""
 
+    # This and the next: chunk payloads, including resent ones.
     uploaded_bytes: int
     downloaded_bytes: int
     cross_region_bytes: int | None = None
     turnaround_p99_seconds: float | None = None
     turnaround_max_seconds: float | None = None
+    # From the end of the on-time sites' training until the last update is accepted.
     upload_seconds: float | None = None
+    # From then until the first site receives the new manifest.
     commit_seconds: float | None = None
+    # From then until the last site is done. The three phases add up to the maximum turnaround.
     download_seconds: float | None = None
+    # The longest upload plus download time that an on-time site's link rate alone requires.
     slowest_link_seconds: float | None = None
+    # Both need limited links: the mean time until an update is accepted, and from the
+    # commit until a site holds the version, minus what its link alone requires.
     mean_upload_delay_seconds: float | None = None
     mean_download_delay_seconds: float | None = None
+    # From the start of the median upload until the deadline.
     upload_lead_seconds: float | None = None
+    # From when the last site learns that its update is accepted until the deadline. Near or below
+    # 0, sites risk missing the round.
     deadline_margin_seconds: float | None = None
+    # From the deadline until the version can be fetched.
     deadline_to_commit_seconds: float | None = None
+    # Both need a deadline: the share of the time between two versions in which a site
+    # trains.
     median_duty_cycle: float | None = None
     min_duty_cycle: float | None = None
+    # The median share of that time from the start of the upload on. A continuous site's training in
+    # it counts half.
     exchange_fraction: float | None = None
+    # User and system time of the replicas, etcd members and workers, as each reports it. A process
+    # that ends counts up to its last report, at most 5 s earlier.
     server_cpu_seconds: float | None = None
+    # The same for the site processes on all machines.
     site_cpu_seconds: float | None = None
 
 
@@ -61,11 +79,15 @@ class Report(RoundFigures):
     site_count: int
     on_time_site_count: int
     counted_site_count: int  # the lowest of any round
+    # Every on-time update was counted in the round for which it was sent.
     all_on_time_sites_counted: bool
     site_process_count: int
     worker_count: int
+    # This and the next: the largest resident set of any one such process since it started, without
+    # etcd.
     replica_peak_rss_bytes: int
     worker_peak_rss_bytes: int
+    # The same for a worker's staged chunks on disk.
     worker_peak_disk_bytes: int
     history_event_count: int
     verified: bool
