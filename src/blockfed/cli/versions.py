@@ -23,7 +23,7 @@ from blockfed.cli.output import (
     print_table,
     show_transfer,
 )
-from blockfed.cli.site_results import print_site_results
+from blockfed.cli.results.tables import print_site_results
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import Direction
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries, format_site_values

@@ -13,7 +13,7 @@ from blockfed.cli.options import (
     TimeoutOption,
 )
 from blockfed.cli.output import print_json, print_result
-from blockfed.cli.site_results import print_site_results
+from blockfed.cli.results.tables import print_site_results
 from blockfed.cli.versions import resolve_version
 from blockfed.model.schema import format_names
 from blockfed.operator.operator import Operator

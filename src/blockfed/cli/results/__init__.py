@@ -1,0 +1,1 @@
+"""The sites' evaluations, as the operator requests, reads and corrects them."""
