@@ -74,7 +74,11 @@ def test_tutorial_trains_both_modalities_and_exports_the_model(tmp_path, address
     assert "Traceback" not in output, output
     assert re.search(r"encoder.report.*16,?384", output.split("Every job has ended")[1])
     card = (tmp_path / "model-card.md").read_text()
-    for block, indexes in [("classifier", "0123"), ("encoder.image", "012"), ("encoder.report", "013")]:
+    for block, indexes in [
+        ("classifier", "0123"),
+        ("encoder.image", "012"),
+        ("encoder.report", "013"),
+    ]:
         table = card.split(f"Contributors to {block}\n")[1].split("###")[0]
         assert re.findall(r"hospital-(\d) \| 4 ", table) == list(indexes)
     assert hashlib.sha256((tmp_path / "train.py").read_bytes()).hexdigest() in card

@@ -72,7 +72,7 @@ def operator(tmp_path_factory):
 @pytest.mark.parametrize(
     ("old_table_count", "old_mixed_count", "values", "expected"),
     [
-        (0, 0, {TABLE_KEY: None}, 8192),  # `init` had capped it, as in the tutorial
+        (0, 0, {TABLE_KEY: None}, 8192),  # `init` had capped it
         (0, 0, {TABLE_KEY: 4096}, 4096),
         (0, 0, {TABLE_KEY: 16384, MIXED_KEY: 0}, 0),
         (0, 0, {"rounds.min_contributors": 4}, 0),

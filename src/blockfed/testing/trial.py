@@ -115,7 +115,7 @@ class Trial:
     def run(self) -> ClusterStatus:
         """Return the cluster's status once every job has ended by itself, and its update counts."""
         status = self._operator.get_status(CALL_TIMEOUT_SECONDS)
-        self._report(f"Running {len(self._jobs)} sites, with logs such as {self._jobs[0].log_path}")
+        self._report(f"Running each site's job, with logs such as {self._jobs[0].log_path}")
         if not any(status.settings.stopping.model_dump().values()):
             self._report(
                 "[stopping] has no limit; `blockfed study finish` or Ctrl-C ends the trial."
