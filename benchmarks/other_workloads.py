@@ -16,7 +16,7 @@ WORKLOADS = {
     "small": "tuvara --scale 0.001",
     "blocks": "{blocks_path} --sites 12 --workers 4 --rounds 2",
     "masked": "tuvara --scale 0.04 --sites 140 --secure-aggregation",
-    "day": "tuvara-day --scale 0.02 --round-seconds 20 --rounds 2",
+    "day": "tuvara-day --scale 0.01 --sites 200 --round-seconds 30 --rounds 2",
 }
 FIELDS = ("turnaround_p99", "commit", "download", "server_cpu", "site_cpu")
 

@@ -68,7 +68,7 @@ Upload seconds, and the servers' CPU seconds in the whole round, of 0.3.1 and of
 | `tuvara --scale 0.001 --sites 100`; mean of rounds 2-4 | 1.6 (2.6), 1.4 (2.5) | 1.4 (2.1), 1.2 (1.9) |
 | Secure aggregation, 140 sites at scale 0.01; round 2 of one run, at 7a9486d | 4.4 (6.9) | **6.8 (7.7)** |
 
-The last row uploads 3.1 GB instead of 1.6, because [every chunk was wide](masked-precision.md#without-rule-1) in a small federation. Lossy links were not measured again.
+The last row uploads 3.1 GB instead of 1.6, because [every chunk is now wide](masked-precision.md) in a small federation. Lossy links were not measured again.
 
 ## What limits the phase now
 

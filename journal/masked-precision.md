@@ -6,7 +6,7 @@ and the error of such a mean reached 6 times its size.
 
 ## The rules
 
-1. **The leader announces no narrow chunk while W exceeds the roster's capacity,** which was W in 0.3.1. This rule was [later removed](#without-rule-1).
+1. **The leader announces no narrow chunk while W exceeds the roster's capacity,** which was W in 0.3.1.
 2. **A site widens chunks itself** if a changed tensor's largest value is below 32 units. It then masks the update again, with a new seed, before anything is stored.
 
 The sites need no agreement. A member that stays narrow has at least 32 units in that tensor, so each member's rounding is at most 1/32 of that member's largest value.
@@ -56,28 +56,24 @@ The table has the committed version's error, relative to the mean delta, by the 
 The error is 5e-11 in absolute terms. At weights of 0.02, the version's own float32 rounding is ten times that, and no option gains more than about 1%.
 The loss therefore affects only tensors within about 0.001 of zero.
 
-## Without rule 1
+## The cost of rule 1
 
-Rule 1 doubled the uploads of every federation below 257 sites, in every round: at 140 sites, the p99 rose from 6.4 to 9.1 s. It bought an error of 1e-7, where the leader's
-documented bound on the noise is 2^-10, or 1e-3. That bound uses the actual W, so it holds without the rule. The cells that changed:
-
-| Delta, examples | 3 sites | 14 sites | 50 sites |
-|---|---|---|---|
-| 1e-3, 4,000 | 1.4e-4 (4) | 1.4e-4 (4) | 1.4e-4 (4) |
-| A bias of 1e-8 beside 1e-3, 4,000 | 2.1e-4 (5) | 2.1e-4 (5) | 2.2e-4 (5) |
-
-**A narrow sum is now up to 32 times less exact than in 0.3.1,** and as exact as that of 400 sites. The largest error was 0.98 of the tolerance.
-The simulator's reference still derived its unit from the roster's capacity, which wide sums had hidden, and failed at 14, 40 and 140 sites. It now has the documented W.
-
+Below 257 sites with equal limits, rule 1 doubles the uploads of every round. At 140 sites, the p99 rose from 6.4 to 9.1 s. **That misses the target of at most 5%.**
 `tuvara --scale 0.01 --secure-aggregation` on a loaded machine, rounds 2 and 3 of one run each:
 
-| Sites | Uploaded MB: 0.3.1, with rule 1, without | p99, s: 0.3.1 | Without rule 1 | CPU s: 0.3.1 | Without rule 1 |
-|---|---|---|---|---|---|
-| 14 | 202, 393, 202 | 0.97, 0.92 | 0.78, 0.70 | 3.0, 3.2 | 2.6, 2.7 |
-| 40 | 486, 941, 486 | 1.44, 1.48 | 1.29, 1.25 | 5.5, 5.6 | 5.2, 5.3 |
-| 140 | 1,597, 3,089, 1,597 | 3.64, 4.04 | 3.30, 3.09 | 15.3, 16.1 | 13.6, 13.0 |
+| Sites | Uploaded MB: 0.3.1, with rule 1, without | p99, s: 0.3.1 | Without rule 1 | Elements of the first failing chunk beyond 0.3.1's tolerance, without rule 1 |
+|---|---|---|---|---|
+| 14 | 202, 393, 202 | 0.97, 0.92 | 0.78, 0.70 | 147,727 of 524,288 |
+| 40 | 486, 941, 486 | 1.44, 1.48 | 1.29, 1.25 | 13 of 280,000 |
+| 140 | 1,597, 3,089, 1,597 | 3.64, 4.04 | 3.30, 3.09 | 1 of 524,288 |
 
-The row of 100 examples keeps its 8 bytes, where 0.3.1 had 4. Its sites have a fortieth of their limits, so a narrow mean would err by 5.6e-3, over five times the bound.
+| Option | Bytes for each value | Verdict |
+|---|---|---|
+| No rule 1 (f16dacfd) | 4 | Built and reverted. The leader's bound of 2^-10 on the noise still holds, but 3 to 50 sites of 4,000 examples get an error of 1.4e-4, where 0.3.1 had 4.4e-6 to 1.8e-5. The simulator's tolerance had to become up to 32 times wider. |
+| A shorter fraction word | 6 | Not built. The 5 lost bits also need the carries of all members, so one byte is too little. |
+| A ring of 40 bits | 5 | Not built. It needs a new mask service, admits no site of 0.3.1, and still adds 25%. |
+| W fixed at the first roster's capacity | 4 | The errors and bytes of 0.3.1, but [growth then holds every block](constant-scale.md) until the operator raises W. |
+| **Rule 1, and `round set-capacity` for a federation that will not grow** | 8, or 4 | The default is exact and needs no operator. |
 
 ## Other options, not built
 

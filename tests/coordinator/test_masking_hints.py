@@ -24,9 +24,9 @@ class Leader:
         )
         self.hints = MaskingHints(self.state_store)
 
-    def fetch_wide_chunks(self, capacity=2**16):
+    def fetch_wide_chunks(self, roster_capacity=2**16):
         config = SecureAggregationConfig(enabled=True)
-        chunk_set = self.hints.refresh_wide_chunks(config, capacity)
+        chunk_set = self.hints.refresh_wide_chunks(config, 2**16, roster_capacity)
         return [chunk for chunk in LAYOUT.chunks if contains_chunk(chunk_set, chunk.index)]
 
 
@@ -51,9 +51,9 @@ def test_fraction_bytes_of_a_round_count_every_site():
     assert leader.hints.compute_round_fraction_bytes() == expected > 0
 
 
-def test_block_is_narrow_while_the_noise_at_the_capacity_is_within_its_bound():
+def test_every_chunk_is_wide_while_the_capacity_exceeds_that_of_the_roster():
     leader = Leader()
     leader.state_store.round.parent.ledger = build_ledger(4000, 1e-3)
 
-    assert len(leader.fetch_wide_chunks(capacity=2**26)) == len(LAYOUT.chunks)
-    assert len(leader.fetch_wide_chunks(capacity=2**21)) == 2  # the buffers and the head
+    assert len(leader.fetch_wide_chunks(roster_capacity=2**15)) == len(LAYOUT.chunks)
+    assert len(leader.fetch_wide_chunks(roster_capacity=2**16)) == 2  # the buffers and the head

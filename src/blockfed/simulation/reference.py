@@ -24,8 +24,6 @@ FLOAT32_ROUNDOFF = 2.0**-24
 # The error of a float32 sum, in roundoffs of the sum of absolute terms. See journal/simulator.md.
 SUM_ROUNDOFF_COUNT = 32
 MIN_CAPACITY_RATIO = 16  # of the mask service's weight capacity to its largest weight limit
-RESERVED_CAPACITY_RATIO = 400  # likewise, up to the following capacity
-MAX_RESERVED_CAPACITY = 2**21
 
 Samples = Mapping[int, NDArray[np.float32]]  # one version's checked elements, by chunk index
 
@@ -159,8 +157,7 @@ class Reference:
 def _compute_ring_unit(workload: Workload) -> float:
     """Return a bound on the unit to which each site rounds its weighted delta."""
     limits = [site.weight_limit for site in build_sites(workload)]
-    reserve = min(RESERVED_CAPACITY_RATIO * max(limits), MAX_RESERVED_CAPACITY)
-    total_limit = max(sum(limits), MIN_CAPACITY_RATIO * max(limits), reserve)
+    total_limit = max(sum(limits), MIN_CAPACITY_RATIO * max(limits))
     return 1.001 * MAX_MASKED_DELTA * 2.0 ** ((total_limit - 1).bit_length() - 30)
 
 

@@ -27,7 +27,9 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
         weight_capacity=capacity,
         max_delta=config.max_delta,
         max_buffer_value=config.max_buffer_value,
-        wide_chunks=context.masking_hints.refresh_wide_chunks(config, capacity),
+        wide_chunks=context.masking_hints.refresh_wide_chunks(
+            config, capacity, limits.weight_capacity
+        ),
     )
 
 
