@@ -162,6 +162,35 @@ def test_lightning_callback_answers_a_request(federation, trained_site):
     assert read_next_job(federation, directory, number) == ([[1, 1, 1]] * 2, [])
 
 
+def test_hugging_face_callback_answers_a_request(federation, trained_site, tmp_path):
+    transformers = pytest.importorskip("transformers")
+    from blockfed.torch.hugging_face import FederationCallback
+
+    class LossModel(StepModel):
+        def forward(self, labels):
+            return {"loss": super().forward(labels).sum()}
+
+    (directory, number), model = trained_site, LossModel()
+    federation.operator.request_evaluation(number, TIMEOUT)
+
+    def evaluate_version(version):
+        loss = trainer.evaluate([{"labels": 0}, {"labels": 1}])["eval_loss"]
+        version.report_evaluation({"loss": loss}, 2)
+
+    callback = FederationCallback(directory, COUNTS, on_evaluation_request=evaluate_version)
+    arguments = transformers.TrainingArguments(
+        tmp_path, max_steps=1, save_strategy="no", use_cpu=True, report_to=[]
+    )
+    trainer = transformers.Trainer(
+        model, arguments, train_dataset=[{"labels": 2}], callbacks=[callback]
+    )
+
+    trainer.train()
+
+    # Step 0 in the common and the private block; the rare one was held.
+    assert federation.operator.get_evaluation(number, TIMEOUT)["loss"].mean == -2
+
+
 def test_named_version_exports_with_its_private_blocks(federation, trained_site, tmp_path, caplog):
     (directory, number), model, path = trained_site, StepModel(), tmp_path / "model.safetensors"
     federation.operator.name_version(number, "release", timeout=TIMEOUT)
