@@ -49,3 +49,4 @@ The first run of `python -m tests.deterministic --steering` failed seed 9: the f
 so the final version held its blocks. That is the documented loss of a sealed update, which the new scenario did not yet record. A finish does not repeat such a round.
 
 Seeds 4 to 103 then passed, with 300 finishes, 648 node faults and 95 voids. Without the wait for voided updates, the history checker reports the missing one.
+After regions were added, seeds 200 to 223 passed. So did 300 to 317 with three regions (`regions.add_regions`) and faults of single nodes.
