@@ -50,17 +50,24 @@ up: it waits, and the leader resigns, as without regions.
 | Mirror persisted updates remotely? | No | It would send each across regions, and break `allowed_regions`. One waits for its group, and can become stale. |
 
 The delay of the other regions' commit, in virtual seconds, with the default timeouts and round trips of 80 to 250 ms.
-Each cell has 8 runs of `measure_delay` in `tests/deterministic/test_region_delay.py`: 4 seeds, with a power loss and
+Each cell has 12 runs of `measure_delay` in `tests/deterministic/test_region_delay.py`: 6 new seeds, with a power loss and
 with an isolation.
 
 | Lost during | A follower's region | The leader's region |
 |---|---|---|
-| Upload | 8.5-8.8 | 6.3-13.0 |
-| Fold | 8.0-8.8 | 6.5-13.5 |
-| Finalize | 6.3 | 7.8-9.3 |
-| Vote | 0.3-6.3 | 8.3-8.8 |
+| Upload | 7.8-8.8 | 5.5-7.3 |
+| Fold | 7.8-8.8 | 5.5-6.8 |
+| Finalize | 5.9-6.8 | 7.0-7.8 |
+| Vote | 0.0-7.5 | 7.5-8.5 |
 
-In the traced run of 13.5 s, the group was given up after 8.6 s. The rest was the sites' search for the new leader.
+The leader's region first cost up to 14.8 s there: a site that the new leader told to wait went back to the silent old
+one. Real processes (`simulate tuvara-global --sites 100 --scale 0.01 --workers 6 --lose-region leader`, on one loaded
+machine) first missed the target, with 20 and 23 s. Their remaining quorum is 250 ms apart, and the term's sequential
+etcd reads took 4 s. With concurrent reads, which take 2 s, and the sites' fix, four runs gave 7.0-8.9 s. The
+two changes were not measured apart.
+
+The lost group's sites queue as uploads of the next round. A voided update otherwise goes first, and 220 of them would
+take the staging memory from the sites that the round awaits. That follows from the admission order, and was not measured.
 
 ## What failed
 
