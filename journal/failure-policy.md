@@ -53,7 +53,9 @@ for up to 2 s while a worker is overdue. That works for sites of 0.3.1 too.
 | A longer leader timeout | Every real failover takes longer. |
 | **etcd's client and the fenced writes on their own thread** | The same key and fence. The thread renews while the loop is late, for up to three timeouts. |
 
-A loop that is stuck for ever is now replaced after 12 s instead of 3 s. A paused or lost machine still takes 3 s.
+That first replaced a stuck loop after 12 s instead of 3 s. Now the thread renews only if the loop's thread has used CPU time since its last check.
+A starved thread gets some, and so does one that waits for the interpreter's lock. A deadlocked one gets none, and is treated like a paused machine.
+An endless busy loop cannot be told from an overload, and still takes 12 s.
 A single call that holds the interpreter's lock blocks the thread too.
 
 ## Results on real processes
@@ -89,7 +91,13 @@ No fault was measured at full size.
 | Two sites suspend a healthy idle worker | No server can observe the sites' path. |
 | All workers crash in each upload | Every verdict is relative: the last workers serve. |
 | `close()` waits for a copy over a broken link; a fetch among many sites waits for a machine that only it cannot reach | Those workers answer the leader. |
-| A sealed round's wait restarts; an update waits for a lost one; keys of a retired authority; a restarted majority; a divergent member | They do not concern the detection of workers. |
+| A sealed round's wait restarts after a failover | Its start would need a stored wall time. A fast clock would then end the wait early and hold blocks for every member, where the restart costs only time. |
+| An update waits for one that is lost everywhere | No server can tell it from an offline one, which must count first. |
+| Keys of a retired authority fill the limit | An entry does not name its authority, and all share [one value](leader-cost.md#separate-keys-for-replaced-keys-not-built). |
+| A restarted majority waits for the absent node | Only that node may know that the others' disks are old. |
+| A divergent member deposes Raft's leader | It needs a majority on old disks, without start markers. |
+
+Four other availability bugs of 0.3.1 are no longer listed. Three needed release 0.3.0 or older, and the refusal of one site's sudden growth is now a stated rule of the guard.
 
 ## A repetition without other load
 
@@ -107,3 +115,35 @@ each commit alternately. The host was contended in the last pair. Seconds of the
 
 The regression did not recur. But the timeout of 105 s was too short: only 3 of the 24 runs reached their history check, which they passed, and too few reached the double fault.
 The only healthy round was each run's slower first one, so these runs cannot decide the target for added seconds.
+
+## The slow failovers were etcd's elections
+
+Six traced failovers took 3.3-3.5 s each, yet some runs added 8 s. The remaining case was the loss of etcd's own leader on the same machine, which had two costs.
+
+1. A member forwards a request to the dead leader, and it waits for its timeout of 2 s, often twice.
+2. The first read after the election shows the lost coordinator's last write as a new value, which restarted the 3 s.
+
+Now a value that is first seen after a failed read gets half of the timeout, as an unchanged one did. And a request that takes 0.25 s
+polls its member's status, and fails as soon as Raft's leader changes. No timeout is shorter.
+[raft_leader_loss.py](alternatives/raft_leader_loss.py) pauses Raft's leader 14 times for each cell. The rows ran side by side at a load average of 25. Seconds until the next write:
+
+| | With the coordinator: median | Worst | Without it: median | Worst | Needless failovers |
+|---|---|---|---|---|---|
+| Before | 5.6 | 7.9 | 2.3 | 4.6 | 0 |
+| Only the half timeout | 3.6 | 5.7 | 2.3 | 4.6 | **2** |
+| **Both** | 3.7 | 4.8 | 2.3 | 3.1 | 0 |
+
+So the first change alone would have traded stability for time: a healthy coordinator was still waiting for its lost request.
+
+## At full size
+
+`benchmarks/fault_full_size.py` pauses a node when 40% of `tuvara`'s 400 sites are accepted. Three runs of cad54e2e, before the change above, with 12 workers on
+32 idle cores of an AMD EPYC. Every round counted all sites and was verified. f8bb5e4 was not run at this size.
+
+| Paused | p99, s | Upload phase, s | Added to it | Resent, of 306 GB |
+|---|---|---|---|---|
+| Nothing | 84.6, 92.0, 84.0 | 43.6, 46.1, 44.7 | | |
+| The leader | 98.0, 99.6, 84.3 | 54.9, 55.8, 45.2 | 11.3, 9.7, 0.5 | Nothing |
+| A worker | 91.0, 90.4, 99.8 | 52.1, 53.1, 55.0 | 8.5, 7.0, 10.3 | 2.6-3.0 GB |
+
+Five of the six **miss** the target of 5 s plus the resend.

@@ -74,7 +74,26 @@ works on the text: each digest that the parent has becomes an index, and zlib co
 The new digests alone are 1.30 MB of the second row. Omitting unchanged blocks would gain nothing in a round that advances all.
 A new process, a site that skipped a version, and a leader before its first commit use the whole manifest.
 
-## Not done
+## One connection for each site
 
-Each site's record already has its own etcd key, but replaced keys and revocations share the `state` value, which limits a federation to
-10,000 sites. Splitting it changes how followers learn of revocations, and backups and restores, and workers would still get the whole list.
+A profile of 3,000 sites has no scan left above 2%. Counting events instead, with 2,000 sites, showed two costs that a flat profile hides.
+
+| Cost | Change | Before | After |
+|---|---|---|---|
+| Garbage collection examined each surviving object in all three generations | A replica freezes the survivors of every collection, and collects a sixth as often | 0.50-0.73 ms for each site and round | 0.09-0.49, median 0.13 |
+| A site polled for its outcome and for the next version on two connections | Above 1,000 sites, an accepted status carries the empty offer, which answers the second poll | 4,850-6,570 handshakes in three rounds | 3,820 |
+
+At a load average of 25, neither change moved the total beyond the noise: 3.6-4.8 ms in later rounds before, and 3.6-3.7 after both. The second one matters
+because it halves the leader's open files. It delays a fetch by one round trip and one confirmation, so smaller federations keep both polls.
+
+- **Letting the two polls alternate** needs no new field. It was rejected on paper: a site would learn of a void up to 50 s late.
+- **Holding the version poll without an offer** would hide a rotation's announcement from the sites of a paused round.
+- **Reusing the built ledger** would save its decoding, 3.5% of the profile. That decoding is its only validation before the commit, so it stays.
+- **TLS resumption** stays off, because a session would outlive its certificate. So a round in which the sites connect costs over twice as much.
+
+## Separate keys for replaced keys: not built
+
+Each site's record already has its own etcd key. Only replaced keys and revocations share the `state` value, which each commit rewrites. Without them it has
+about 1 kB. After 10,000 renewals it has 941 kB, which take 2.8 ms to encode and 6.9 ms to decode: 0.3 µs for each site and commit.
+So splitting it gains nothing for a round. It would lift the limit of 10,000 sites and the known issue of a second rotation, but it changes how followers learn of
+revocations, and backups and restores, and workers would still get the whole list.

@@ -42,3 +42,21 @@ refusals, and one whose sites stayed offline for 15 to 30 s had 9 lost sealed up
 
 **The masked guard test keeps its own cluster.** On the shared one, four of five sites report tiny norms, and the guard then refuses an
 ordinary update of a later test. `tests/coordinator/test_sample_expiry.py` covers the norms of absent sites.
+
+## A second review, for 0.4.0
+
+A reader who wrote none of these changes compared each changed assertion, limit, workload and exemption. One check had become weaker.
+
+| Range | Change | Verdict |
+|---|---|---|
+| f8bb5e4..503cbf7 | `check_acceptances` compares events in order | Stricter for late verdicts of the guard. **Weaker** for an update that is refused and accepted afterwards, which passed every check. Restored, with `test_refused_update_is_not_accepted_afterwards`. |
+| | A registration justifies no envelope refusal (`test_masked_history.py`, `faults/operations.py`) | Stricter. Each old sequence of refusals and retries has a counterpart with a dominant site. |
+| | `test_masked_rounds.py`, `test_accepted_updates.py` | Stricter: two expected failures must now commit. The deleted test asserted that bug. |
+| | `test_feature_level.py` | Only two expected failures, for releases 0.2.0 and 0.3.0, are gone. A backup of 0.3.0 with one late worker is untested. |
+| c4fe864d | `test_sum_of_400_updates_is_sequential` is replaced | It pinned bits that no document promises, and whose error reached 100 roundoffs. Its successors allow 30, on the worst input. |
+| 328b646..03026ebd | `tests/deterministic`, `tests/faults`, `blockfed.testing` | Mostly renames. No limit, timeout or seed changed. |
+| | A void is also justified by `faulty_regions` | Only a void of those regions' groups, and the set is empty without regions. |
+| | The auditor exempts a corrupt chunk of the frozen base from a vote | Only for the new feature, and until that replica restarts or finds it. Some disk must still hold the chunk. |
+| | `--combined` adds a frozen base, and corruption also selects its chunks | More is checked, but a seed now corrupts other chunks. |
+| | `test_access.py` | Sites may call `/v1/statistics` and `/v1/error`, as designed. |
+| | `test_tensor_kinds.py` | Two float8 types moved from refused to constant, with a test of their bytes. |

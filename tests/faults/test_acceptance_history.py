@@ -110,6 +110,15 @@ def test_no_defect_except_a_revocation_ends_an_accepted_update(server, reason, i
     assert list_promises(server) == ["acceptance"] * is_violation
 
 
+def test_refused_update_is_not_accepted_afterwards(server):
+    update = server.submit_update(0, defect=RefusalReason.NON_FINITE_VALUE)
+    server.refuse_update(update, RefusalReason.NON_FINITE_VALUE)
+
+    record_steps(server, update, [Accept])
+
+    assert list_promises(server) == ["acceptance"]
+
+
 def test_accepted_update_is_no_duplicate_of_one_without_an_outcome(server):
     first, _ = submit_two_updates(server, [Accept])
 

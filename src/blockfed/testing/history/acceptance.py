@@ -43,11 +43,13 @@ def check_acceptances(history: History) -> Iterator[Violation]:
     for key, update in history.updates.items():
         if key in reported_keys or key not in history.outcomes:
             continue
-        if history.outcomes[key].refusal_reason in BASE_REASONS:
+        if (reason := history.outcomes[key].refusal_reason) in BASE_REASONS:
             base = update.base_version
             later = [c for c in commits[key.site] if history.updates[c[1]].base_version >= base]
             if later and update.defect is None:
                 yield from _check_precedence(history, key, *min(later))
+        elif key in history.acceptances and reason not in REASONS_AFTER_ACCEPTANCE:
+            yield Violation("acceptance", f"{key} was refused as {reason}, then accepted")
 
 
 def _check_precedence(
