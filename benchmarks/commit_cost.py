@@ -23,7 +23,12 @@ from blockfed.testing import LocalCluster
 
 STEP_SCALE = 3e-4
 TIMEOUT_SECONDS = 600
-TOLERANCES = {"float32": 1e-7, "int8": STEP_SCALE / 10, "int4": STEP_SCALE}
+TOLERANCES = {
+    "float32": 1e-7,
+    "int8": STEP_SCALE / 10,
+    "int4": STEP_SCALE,
+    "ternary": 0.8 * STEP_SCALE,
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -101,8 +106,10 @@ def run_rounds(arguments: argparse.Namespace, cluster: LocalCluster, client: Cli
             wait_for_idle_disk(cluster)
         version = client.fetch_version(timeout=TIMEOUT_SECONDS)
         for name in tensors if arguments.optimizer == "none" else ():
-            error = np.abs(version.tensors[name] - tensors[name]).max()
-            if not error <= TOLERANCES[arguments.encoding]:
+            errors, limit = version.tensors[name] - tensors[name], TOLERANCES[arguments.encoding]
+            if arguments.encoding == "ternary":  # only its root mean square is bounded
+                errors = np.linalg.norm(errors) / np.sqrt(len(errors))
+            if not (error := np.abs(errors).max()) <= limit:
                 raise RuntimeError(f"{name} of version {version.number} is off by {error}")
         paths = (cluster.replicas[0].data_directory / "chunks").iterdir()
         report["disk"] = round(sum(path.stat().st_size for path in paths) / model_bytes, 2)

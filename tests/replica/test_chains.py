@@ -14,8 +14,9 @@ from blockfed.codec.kernels import HAS_LOSSLESS_EXTENSION, view_bytes
 from blockfed.model.codec import Encoding
 from blockfed.model.record import compute_digest
 from blockfed.protocol.errors import RequestError
-from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
 from blockfed.server.replica.packs import PackItem, StepLink
+from blockfed.storage import direct_io
 from blockfed.testing.faults.disks import corrupt_file
 from tests.replica.storage_harness import Model, Storage, build_storage
 
@@ -308,3 +309,23 @@ def test_chain_continues_from_a_revision_in_a_backup(tmp_path, damage, number):
 
     assert digests <= survivor.list_digests()
     assert all(len(survivor.read_chain(digest)) == 4 - number for digest in digests)
+
+
+@pytest.mark.skipif(not direct_io.IS_NATIVE, reason="no C extension")
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_chain_is_read_in_one_call_that_misses_no_damage(tmp_path, damage):
+    storage = build_storage(tmp_path, model := Model("int4", 64 << 10), 1)
+    for _ in range(3):
+        storage.commit_version(model.advance_blocks(["common", "rare"]))
+    store, chain, check = storage.chunks, find_longest_chain(storage), DiskCheck()
+    expected = store.read_chunk(digest := chain[-1].link.result_digest, check)
+
+    with mock.patch("os.open", side_effect=AssertionError):
+        assert compute_digest(store.read_chunk(digest, check)) == compute_digest(expected) == digest
+    DAMAGES[damage](store.directory, chain)
+
+    assert (
+        store.read_chunk(digest, DiskCheck() if damage in ("index", "entry count") else check)
+        is None
+    )
+    assert store.list_missing_digests([digest]) == [digest]

@@ -1,14 +1,17 @@
+import asyncio
 import errno
 import fcntl
 import os
 import random
 import sys
+import threading
 from unittest import mock
 
 import pytest
 
 from blockfed.model.record import compute_digest
 from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
+from blockfed.server.replica.chunk_writer import SMALL_CHUNK_BYTES, open_chunk_writer
 from blockfed.storage.direct_io import ALIGNMENT_BYTES, DIRECT_FLAG
 
 
@@ -121,3 +124,30 @@ def test_garbage_collection_ignores_other_entries(tmp_path):
     ChunkStore(tmp_path).remove_except(())
 
     assert (tmp_path / "lost+found").is_dir()
+
+
+def test_cancelled_stream_loses_no_job_that_the_writer_has_taken(tmp_path):
+    is_released, taken_indexes, finished_indexes = threading.Event(), set(), set()
+
+    def run_job(index):
+        is_released.wait()
+        finished_indexes.add(index)
+        return ()
+
+    async def run_stream(writer):
+        for index in range(1000):
+            await writer.start_job(lambda index=index: run_job(index), SMALL_CHUNK_BYTES)
+            taken_indexes.add(index)
+
+    async def cancel_stream():
+        async with open_chunk_writer(ChunkStore(tmp_path), True) as writer:
+            stream = asyncio.create_task(run_stream(writer))
+            for _ in range(1000):
+                await asyncio.sleep(0)
+            stream.cancel()
+            is_released.set()
+
+    asyncio.run(cancel_stream())
+
+    assert 16 < len(taken_indexes) < 100
+    assert taken_indexes <= finished_indexes

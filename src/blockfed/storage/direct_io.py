@@ -7,8 +7,16 @@ file, and whatever the kernel refuses, passes through the cache. See journal/dir
 import errno
 import fcntl
 import os
+from collections.abc import Sequence
 
 import numpy as np
+
+try:
+    from blockfed.storage import _direct_io
+except ImportError:  # installed without a C compiler
+    IS_NATIVE = False
+else:
+    IS_NATIVE = True
 
 ALIGNMENT_BYTES = 4096
 DIRECT_FLAG: int = getattr(os, "O_DIRECT", 0)
@@ -32,6 +40,23 @@ def read_directly(path: str, offset: int, size: int) -> memoryview | None:
         if error.errno != errno.EINVAL:
             raise
         return None
+
+
+def read_ranges(
+    ranges: Sequence[tuple[str, int, int | None]], max_file_bytes: int
+) -> list[memoryview] | None:
+    """Return each (path, offset, size), where the size None means the whole file.
+
+    Returns None after any error, for a whole file above `max_file_bytes`, and without the C
+    extension. The caller then reads each range separately, which names the cause.
+    """
+    if not IS_NATIVE:
+        return None
+    sizes = (max_file_bytes if size is None else size for _, _, size in ranges)
+    buffer = allocate_buffer(sum(sizes) + 2 * ALIGNMENT_BYTES * len(ranges))
+    items = ((os.fsencode(path), offset, -1 if n is None else n) for path, offset, n in ranges)
+    bounds = _direct_io.read_ranges(tuple(items), buffer)
+    return None if bounds is None else [buffer[start:end] for start, end in bounds]
 
 
 def write_directly(descriptor: int, content: bytes | memoryview) -> None:

@@ -12,6 +12,7 @@ from blockfed.transport.garbage_collection import defer_full_collections
 M_TRIM_THRESHOLD = -1
 M_MMAP_THRESHOLD = -3
 M_MMAP_MAX = -4
+M_ARENA_MAX = -8
 DEFAULT_MMAP_MAX = 65536
 
 MADV_POPULATE_WRITE = 23  # from Linux 5.14; it leaves the content unchanged
@@ -32,6 +33,8 @@ def tune_process(
     libc = ctypes.CDLL(None)
     if hasattr(libc, "mallopt") and hasattr(mmap, "MADV_HUGEPAGE"):
         _reserve_heap(libc, BASE_HEAP_BYTES + payload_bytes, resident_bytes)
+        if is_replica:  # its threads then use that heap, whose huge pages make direct I/O cheaper
+            libc.mallopt(M_ARENA_MAX, 1)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError):  # macOS refuses an unlimited soft limit
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))

@@ -11,7 +11,7 @@ import re
 import secrets
 import shutil
 import threading
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 from blockfed.codec.steps import rebuild_chunk
@@ -28,7 +28,7 @@ from blockfed.server.replica.packs import (
     read_index,
     read_range,
 )
-from blockfed.storage.direct_io import read_directly
+from blockfed.storage.direct_io import read_directly, read_ranges
 from blockfed.storage.files import (
     TEMPORARY_SUFFIX,
     create_directory,
@@ -67,6 +67,8 @@ class ChunkStore:
         # These count as missing. They are not deleted, because an I/O error may be temporary.
         self._unreadable: set[Extent] = set()
         self._file_digests: set[Digest] = set()  # as of the last scan
+        self._written_digests: set[Digest] = set()  # of the files since then
+        self._max_file_bytes = 0  # of the chunks' files that this process has read
         # A replica repeats both calls every few seconds, and a large model has a million digests.
         self._present_digests: set[Digest] = set()  # found by `list_missing_digests` since a loss
         self._last_collection: object = None  # the arguments and the result of `remove_except`
@@ -84,13 +86,13 @@ class ChunkStore:
     def write_chunk(self, digest: Digest, payload: memoryview) -> None:
         self._check_reserve(payload.nbytes)
         replace_file(self._get_path(digest), payload, keep_cached=False)
-        self._mark_readable([Extent(digest, digest)])
+        self._record_files([digest])
 
     def write_small_chunks(self, payloads: Mapping[Digest, memoryview]) -> None:
         """Like `write_chunk` for each of `payloads`."""
         self._check_reserve(sum(payload.nbytes for payload in payloads.values()))
         replace_small_files({self._get_path(d): payload for d, payload in payloads.items()})
-        self._mark_readable(Extent(digest, digest) for digest in payloads)
+        self._record_files(payloads)
 
     def write_pack(self, items: Sequence[PackItem]) -> None:
         file_name = secrets.token_hex(16) + PACK_SUFFIX
@@ -111,6 +113,8 @@ class ChunkStore:
         self, base_digest: Digest, steps: Sequence[Payload], digest: Digest, check: DiskCheck | None
     ) -> memoryview | None:
         """Return the chunk `digest` if it is the stored chunk `base_digest` plus `steps`."""
+        if check and (content := self._rebuild_in_one_read(base_digest, steps, digest, check)):
+            return content
         failed: set[Extent] = set()
         while True:
             with self._lock:
@@ -225,19 +229,35 @@ class ChunkStore:
                 self.sync_chunks()
                 self._remove_file(name)
 
+    def _rebuild_in_one_read(
+        self, base_digest: Digest, steps: Sequence[Payload], digest: Digest, check: DiskCheck
+    ) -> memoryview | None:
+        """The usual case of a vote: a large, intact chunk. After None, nothing is known."""
+        if self._max_file_bytes < MIN_DIRECT_READ_BYTES:
+            return None
+        with self._lock:
+            chain = self._index.find_chain(
+                base_digest,
+                lambda d: d in self._file_digests or d in self._written_digests,
+                self._unreadable,
+            )
+        if not chain or chain[0].size is not None:
+            return None
+        if not all(extent.file_name in check.checked_packs for extent in chain[1:]):
+            return None
+        ranges = [(self._get_path(e.file_name), e.offset, e.size) for e in chain]
+        contents = read_ranges(ranges, self._max_file_bytes)
+        return _combine_contents(chain, contents, steps, digest) if contents else None
+
     def _apply_chain(
         self, chain: Chain, steps: Sequence[Payload], digest: Digest, check: DiskCheck | None
     ) -> memoryview | None:
-        if (base := self._read_extent(chain[0], check)) is None:
-            return None
-        payloads = []
-        for extent in chain[1:]:
-            if extent.link is None or (content := self._read_extent(extent, check)) is None:
+        contents = []
+        for extent in chain:
+            if (content := self._read_extent(extent, check)) is None:
                 return None
-            payloads.append(Payload(extent.link.encoding, len(base) // 4, content))
-        if payloads or steps:
-            return rebuild_chunk(base, [*payloads, *steps], digest)
-        return base if compute_digest(base) == digest else None
+            contents.append(content)
+        return _combine_contents(chain, contents, steps, digest)
 
     def _read_items(self, extents: Iterable[Extent]) -> list[PackItem]:
         """Return those of `extents` that are intact."""
@@ -270,6 +290,7 @@ class ChunkStore:
             if size is None:
                 with open(path, "rb", 0) as file:
                     size = file.seek(0, os.SEEK_END)
+                    self._max_file_bytes = max(self._max_file_bytes, size)
                     if check:  # some file systems serve even a direct read from the cache
                         drop_cached_pages(file.fileno())
             elif check and not self._check_pack(file_name, check):
@@ -321,13 +342,14 @@ class ChunkStore:
     def _scan_directory(self) -> set[Digest]:
         """Forget the packs that have disappeared, and return the digests that have a file."""
         with self._lock:
-            known_names = set(self._index.packs)
+            known_names, written_digests = set(self._index.packs), set(self._written_digests)
         file_digests, pack_names = self._list_names()
         self._forget_packs(name for name in known_names - pack_names if name.endswith(PACK_SUFFIX))
         with self._lock:
             if not self._file_digests <= file_digests:
                 self._present_digests.clear()
             self._file_digests = file_digests
+            self._written_digests -= written_digests
         return file_digests
 
     def _forget_packs(self, lost_names: Iterable[str]) -> None:
@@ -345,6 +367,11 @@ class ChunkStore:
     def _list_extents(self, file_name: str) -> list[Extent]:
         with self._lock:
             return list(pack.extents) if (pack := self._index.packs.get(file_name)) else []
+
+    def _record_files(self, digests: Collection[Digest]) -> None:
+        with self._lock:
+            self._written_digests.update(digests)
+        self._mark_readable(Extent(digest, digest) for digest in digests)
 
     def _mark_readable(self, extents: Iterable[Extent]) -> None:
         if self._unreadable:
@@ -387,3 +414,18 @@ class ChunkStore:
     def _get_path(self, file_name: str) -> str:
         """Not a `Path`, which interns its parts. Python 3.12 never frees an interned string."""
         return os.path.join(self.directory, file_name)
+
+
+def _combine_contents(
+    chain: Chain, contents: Sequence[memoryview], steps: Sequence[Payload], digest: Digest
+) -> memoryview | None:
+    """Return the chunk `digest`, if that is the `contents` of `chain` plus `steps`."""
+    base = contents[0]
+    payloads = [
+        Payload(extent.link.encoding, len(base) // 4, content)
+        for extent, content in zip(chain[1:], contents[1:], strict=True)
+        if extent.link
+    ]
+    if payloads or steps:
+        return rebuild_chunk(base, [*payloads, *steps], digest)
+    return base if compute_digest(base) == digest else None

@@ -8,6 +8,7 @@ from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.packs import PackItem
 
 MAX_PARALLEL_BATCHES = 16  # concurrent syncs share one journal commit
+LARGE_CHUNKS_PER_BATCH = 4  # while every thread is busy
 # Below this size, a switch of threads and a sync cost more than the chunk's bytes.
 SMALL_CHUNK_BYTES = 64 << 10
 SMALL_CHUNKS_PER_BATCH = 128
@@ -28,6 +29,7 @@ class ChunkWriter:
         self._max_batch_count = max_batch_count
         self._tasks: set[asyncio.Task[None]] = set()
         self._small_jobs: list[Job] = []
+        self._large_jobs: list[Job] = []
         self._items: list[PackItem] = []  # of the next pack
         self._item_bytes = 0
         self._turn_lock = asyncio.Lock()
@@ -39,6 +41,11 @@ class ChunkWriter:
             self._small_jobs.append(job)
             if len(self._small_jobs) < SMALL_CHUNKS_PER_BATCH:
                 return
+        else:
+            self._large_jobs.append(job)
+            is_saturated = len(self._tasks) >= MAX_PARALLEL_BATCHES // 2
+            if is_saturated and len(self._large_jobs) < LARGE_CHUNKS_PER_BATCH:
+                return
         # A loop iteration admits only a few sites' calls, so it must not serve every stream.
         async with self._turn_lock:
             await asyncio.sleep(0)
@@ -49,15 +56,22 @@ class ChunkWriter:
             if is_small_chunk(chunk_size):
                 self._start_small_jobs()
             else:
-                self._tasks.add(asyncio.create_task(self._run_batch([job])))
+                self._start_large_jobs()
 
     async def finish_jobs(self) -> None:
         """Make the results of every job durable, or raise the first error."""
         self._start_small_jobs()
+        while self._large_jobs:
+            self._start_large_jobs()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await asyncio.gather(*self._tasks)
         await self._write_pack()
         await asyncio.to_thread(self._chunks.sync_chunks)
+
+    def _start_large_jobs(self) -> None:
+        if jobs := self._large_jobs[:LARGE_CHUNKS_PER_BATCH]:
+            del self._large_jobs[:LARGE_CHUNKS_PER_BATCH]
+            self._tasks.add(asyncio.create_task(self._run_batch(jobs)))
 
     def _start_small_jobs(self) -> None:
         async def run_batch(jobs: list[Job]) -> None:

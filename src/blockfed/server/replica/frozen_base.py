@@ -13,7 +13,7 @@ from blockfed.server.replica.packs import PackItem
 from blockfed.server.replica.version_copy import download_payloads
 from blockfed.transport.download import ChunkDownloader
 
-MAX_PARALLEL_CHUNKS = 2  # malloc keeps the buffers of each thread
+MAX_PARALLEL_CHUNKS = 2  # a server returns no freed memory
 
 
 class FrozenBaseStore:

@@ -2,8 +2,11 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
+from blockfed.codec.kernels import fold_payloads, view_bytes, view_values
 from blockfed.concurrency import Signal
+from blockfed.model.codec import Payload
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest
@@ -16,6 +19,16 @@ CHUNKS_PER_READ = 16
 CHUNKS_PER_STREAM_READ = 4  # each stream may have this many queued when the throttle starts
 
 
+class DeferredChunk(NamedTuple):
+    """A candidate's values, which take no memory while their base is pinned."""
+
+    base: memoryview
+    step: Payload
+
+    def compute_values(self) -> memoryview:
+        return view_bytes(fold_payloads(view_values(self.base), [(self.step, 1)]))
+
+
 class ChunkCache:
     """Pinned chunks are the worker's shard. Others are kept within a budget, oldest out first."""
 
@@ -23,7 +36,7 @@ class ChunkCache:
         self._downloader = downloader
         # Many sites miss the same chunk at once. The shard never waits for readers of old versions.
         self._pinned_lock, self._unpinned_lock = asyncio.Lock(), asyncio.Lock()
-        self._pinned: dict[Digest, memoryview | None] = {}
+        self._pinned: dict[Digest, memoryview | DeferredChunk | None] = {}
         self._state_digests: list[Digest] = []
         self._unpinned: dict[Digest, memoryview] = {}
         self._unpinned_bytes = 0
@@ -34,7 +47,7 @@ class ChunkCache:
         self._arrived = Signal()
 
     def pin_chunks(self, layout: Layout, chunks: Mapping[int, StoredChunk]) -> None:
-        """Make `chunks`, with their optimizer state and their steps, the only pinned ones.
+        """Make `chunks`, with their optimizer state and their last step, the only pinned ones.
 
         An unchanged chunk keeps its successor, so that a commit copies no early candidate again.
         """
@@ -46,18 +59,26 @@ class ChunkCache:
         self._chunks = chunks
         self._state_digests = [d for stored in chunks.values() for d in stored.state_digests]
         digests = [*_list_digests(layout, chunks), *_list_digests(layout, self._successors)]
-        self._pinned = {digest: self._get_payload(digest) for digest in digests}
-        # About what sites ask of it as the alternate of other workers.
-        shard_bytes = sum(layout.chunks[index].size for index in chunks)
-        self._unpinned_budget = max(MIN_UNPINNED_BYTES, shard_bytes)
+        self._pinned = {digest: self._get_entry(digest) for digest in digests}
+        # About what sites ask of it as the alternate of other workers, and when they are late.
+        shard = (layout.chunks[index] for index in chunks)
+        sizes = (min(c.size, 2 * c.get_payload_size(c.step_encoding)) for c in shard)
+        self._unpinned_budget = max(MIN_UNPINNED_BYTES, sum(sizes))
 
-    def add_pinned_chunks(self, payloads: Mapping[Digest, memoryview]) -> None:
+    def add_pinned_chunks(self, payloads: Mapping[Digest, memoryview | DeferredChunk]) -> None:
         self._pinned.update(payloads)
+
+    async def compute_deferred_chunks(self) -> None:
+        """Replace the shard's deferred chunks one at a time, each of which frees its base."""
+        for digest in self._state_digests:
+            if isinstance(entry := self._pinned.get(digest), DeferredChunk):
+                self._pinned[digest] = entry.compute_values()
+                await asyncio.sleep(0)
 
     def expect_chunks(self, layout: Layout, chunks: Mapping[int, StoredChunk]) -> None:
         """Pin `chunks` too. Until `stop_expecting`, their readers wait for `store_payload`."""
         self._successors = chunks
-        self._pinned |= {d: self._get_payload(d) for d in _list_digests(layout, chunks)}
+        self._pinned |= {d: self._get_entry(d) for d in _list_digests(layout, chunks)}
         self.stop_expecting()
         for index, stored in chunks.items():
             digests = list(stored.state_digests)
@@ -70,7 +91,7 @@ class ChunkCache:
         self._arrived.notify()
 
     def has_payload(self, digest: Digest) -> bool:
-        return self._get_payload(digest) is not None
+        return self._get_entry(digest) is not None
 
     def list_missing_digests(self) -> list[Digest]:
         """Steps are read only on demand, because no replica needs to have them."""
@@ -125,6 +146,10 @@ class ChunkCache:
                 yield Frame(index, payload)
 
     def _get_payload(self, digest: Digest) -> memoryview | None:
+        entry = self._get_entry(digest)
+        return entry.compute_values() if isinstance(entry, DeferredChunk) else entry
+
+    def _get_entry(self, digest: Digest) -> memoryview | DeferredChunk | None:
         payload = self._pinned.get(digest)
         return self._unpinned.get(digest) if payload is None else payload
 
@@ -144,4 +169,4 @@ class ChunkCache:
 def _list_digests(layout: Layout, chunks: Mapping[int, StoredChunk]) -> Iterator[Digest]:
     for index, stored in chunks.items():
         yield from stored.state_digests
-        yield from (step.digest for step in stored.list_steps(layout.chunks[index]))
+        yield from (step.digest for step in stored.list_steps(layout.chunks[index])[-1:])

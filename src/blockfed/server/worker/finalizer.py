@@ -23,14 +23,14 @@ from blockfed.protocol.workers import (
 )
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.aggregators import Aggregator
-from blockfed.server.worker.cache import ChunkCache
+from blockfed.server.worker.cache import ChunkCache, DeferredChunk
 from blockfed.server.worker.reduction import reduce_sums
 from blockfed.server.worker.shard import Shard
 
 
 class _Result(NamedTuple):
     stored: StoredChunk
-    payloads: dict[Digest, memoryview]
+    payloads: dict[Digest, memoryview | DeferredChunk]
     squared_step_norm: float
 
 
@@ -61,6 +61,7 @@ class Finalizer:
         for _, result in results.values():  # a replica may still be reading them
             self._cache.add_pinned_chunks(result.payloads if result else {})
 
+        await self._cache.compute_deferred_chunks()
         digests = [d for chunk in chunks for d in command.owned_chunks[chunk.index].state_digests]
         payloads = await self._cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():
@@ -116,7 +117,12 @@ class Finalizer:
             view_values(payloads[old.residual_digest]) if old.residual_digest else None,
         )
         chain_limit = min(MAX_STEPS_PER_CHUNK, -(-MAX_STEP_COUNT // len(self._layout.chunks)))
-        return None if step is None else _build_result(chunk, old, step, chain_limit)
+        if step is None:
+            return None
+        result, payload = _build_result(chunk, old, step, chain_limit), step.encoded_step
+        if payload and not payload.encoding.is_exact and result.stored.digest != old.digest:
+            result.payloads[result.stored.digest] = DeferredChunk(payloads[old.digest], payload)
+        return result
 
 
 def _select_weights(command: Finalize, chunk: Chunk) -> Mapping[str, float]:
@@ -138,7 +144,7 @@ def _list_inputs(
 def _build_result(chunk: Chunk, old: StoredChunk, step: ChunkStep, max_step_count: int) -> _Result:
     contents = [view_bytes(values) for values in (step.values, *step.optimizer_state)]
     digests = tuple(map(compute_digest, contents))
-    payloads = dict(zip(digests, contents, strict=True))
+    payloads: dict[Digest, memoryview | DeferredChunk] = dict(zip(digests, contents, strict=True))
     new = StoredChunk(digest=digests[0], optimizer_digests=digests[1:])
     if step.residual is not None:
         residual_digest = compute_digest(residual := view_bytes(step.residual))

@@ -1,0 +1,3 @@
+def read_ranges(
+    ranges: tuple[tuple[bytes, int, int], ...], output: memoryview
+) -> list[tuple[int, int]] | None: ...
