@@ -140,10 +140,11 @@ class LeaderContext(LeaderTerm):
     def can_retire_group(self, name: str) -> bool:
         """Return whether the group is lost, and each of its workers is revoked or has moved."""
         group, revoked_ids = self.groups[name], self.state_store.state.revoked_credentials
+        # Not node names, which the workers of several groups may share.
+        live_addresses = {member.info.address for member in self.list_members() if member.report}
         has_sums = name in self.state_store.round.last_batch_ids
         return not (group.is_active or group.pool.members or has_sums) and all(
-            worker.credential_id in revoked_ids
-            or worker.address.node not in self.observations.lost_workers
+            worker.credential_id in revoked_ids or worker.address in live_addresses
             for worker in self.state_store.placements[name].workers
         )
 
