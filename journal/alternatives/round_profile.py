@@ -5,7 +5,6 @@ Needs `perf`. The arguments go to the simulator:
     round_profile.py tuvara --scale 0.033 --sites 100 --workers 4 --site-processes 4
 
 PROFILED_PRELOAD is the simulator's LD_PRELOAD, because `perf` crashes under `hide_avx512.c`.
-A verification of over 30 s closes the idle connections, so that the next round has handshakes.
 """
 
 import json
@@ -47,8 +46,9 @@ def classify_process(process):
 
 def run_simulator(marker_path, arguments):
     """Run the simulator in this process, and write the roles and phases to `marker_path`."""
-    from blockfed.simulation import driver
+    from blockfed.simulation import driver, reference
 
+    reference.MAX_EXHAUSTIVE_ROUND_BYTES = 0  # a long verification would close idle connections
     compute_timings = driver.compute_timings
 
     def record_timings(sites, results, start_at, committed_at):
@@ -68,6 +68,7 @@ def run_simulator(marker_path, arguments):
 def print_profile(data_path, markers):
     command = ["perf", "script", "-i", data_path, "-F", "pid,time,ip,sym,dso"]
     symbols, processes = defaultdict(Counter), defaultdict(Counter)
+    timeline = defaultdict(Counter)  # busy cores by role and tenth of a second
     for line in subprocess.check_output(command, text=True, errors="replace").splitlines():
         if not (match := SAMPLE_LINE.match(line)) or float(match[2]) < markers["start"]:
             continue
@@ -75,6 +76,10 @@ def print_profile(data_path, markers):
         if phase and (role := markers["roles"].get(match[1])):
             symbols[role, phase][f"{Path(match[4]).name} {match[3]}"] += 1 / SAMPLES_PER_SECOND
             processes[role, phase][match[1]] += 1 / SAMPLES_PER_SECOND
+            tenth = int(10 * (float(match[2]) - markers["start"]))
+            timeline[role][tenth] += 10 / SAMPLES_PER_SECOND
+    for role, cores in timeline.items():
+        print(f"{role:20}", *(f"{cores[tenth]:.1f}" for tenth in range(max(cores) + 1)))
     columns, seconds = sorted(symbols), Counter()
     for column in columns:
         for location, value in symbols[column].items():

@@ -126,6 +126,8 @@ __attribute__((target("avx2"))) static Py_ssize_t fold_int4_halves(Float32 *outp
     for (Py_ssize_t half = 0; half < 2 * group_count; half++, offset += GROUP_SIZE / 4) {
         const Py_ssize_t start = half / 2 * GROUP_SIZE + half % 2 * 32;
         __m256 sums[8];
+        for (int i = 0; parent && i < 4; i++) /* as in `open_group` */
+            __builtin_prefetch((const void *)((uintptr_t)(parent + 64 * half + 16 * i) + PREFETCH_BYTES));
 #pragma GCC unroll 8
         for (int i = 0; i < 8; i++)
             sums[i] = parent ? _mm256_loadu_ps(parent + start + i / 4 * 64 + i % 4 * 8) : _mm256_setzero_ps();

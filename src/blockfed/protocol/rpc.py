@@ -104,6 +104,12 @@ class Frame(NamedTuple):
     encoding: Encoding | None = None  # of an update's chunk, from feature level 2
 
 
+class DeferrableFrame(Frame):
+    """Its source reaches the next frame or its end without a wait, so one write may send both."""
+
+    __slots__ = ()
+
+
 class FrameHeader(NamedTuple):
     index: int  # type: ignore[assignment]  # shadows tuple.index
     size: int

@@ -29,7 +29,10 @@ def add_chunk_route(router: Router, read_chunks: ReadChunks) -> None:
                 part = request if digests == request.digests else request.replace(digests=digests)
                 async for frame in read_chunks(peer, part):
                     missing_count -= 1
-                    yield Frame(start + frame.index, frame.payload) if start else frame
+                    if part is not request:  # the next part may start with a wait
+                        frame_type = type(frame) if missing_count else Frame
+                        frame = frame_type(start + frame.index, frame.payload)
+                    yield frame
                 if missing_count:
                     router.charge_units(peer, WASTED_REQUEST_UNITS)
                     return

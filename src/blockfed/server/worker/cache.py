@@ -11,7 +11,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.record import Digest
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Frame
+from blockfed.protocol.rpc import DeferrableFrame, Frame
 from blockfed.transport.download import ChunkDownloader
 
 MIN_UNPINNED_BYTES = 64 << 20
@@ -143,7 +143,8 @@ class ChunkCache:
                     loaded = await self.load_chunks(page, use_majority=True)
                 payload = loaded.get(digest)
             if payload is not None:
-                yield Frame(index, payload)
+                may_wait = index + 1 < len(digests) and not self.has_payload(digests[index + 1])
+                yield (Frame if may_wait else DeferrableFrame)(index, payload)
 
     def _get_payload(self, digest: Digest) -> memoryview | None:
         entry = self._get_entry(digest)

@@ -99,7 +99,7 @@ class TlsSession:
         Returns the number of payload bytes consumed. While `unsent_ciphertext` remains, the caller
         must call again with the rest of the payload and no prefix.
         """
-        if not self._flush_ciphertext(connection):
+        if self.unsent_ciphertext and not self._flush_ciphertext(connection):
             return 0
         return self._send_records(connection, prefix, payload)
 

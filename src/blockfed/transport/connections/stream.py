@@ -9,7 +9,7 @@ import contextlib
 import math
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from selectors import EVENT_READ, EVENT_WRITE
 
 from cryptography import x509
@@ -127,7 +127,7 @@ class TlsStream:
             buffer[:offset], self._plaintext = self._plaintext[:offset], self._plaintext[offset:]
         if offset >= required_size:
             return offset
-        size = self._receive_into(buffer[offset:])
+        size = self._receive_into(buffer[offset:] if offset else buffer)
         if not self._session.wait_seconds:  # a blocking read cannot lower the watermark
             self._coalescer.record_read(size, required_size - offset - size)
         return offset + size
@@ -181,19 +181,27 @@ class TlsStream:
         """Record progress that the peer has reported, and that the socket does not show."""
         self._progressed_at = self._loop.time()
 
-    async def write(self, prefix: bytes = b"", payload: bytes | memoryview = b"") -> None:
+    def write(self, prefix: bytes = b"", payload: bytes | memoryview = b"") -> Awaitable[None]:
         """Send `prefix` and `payload`. The prefix shares a system call with the payload's start."""
-        view = memoryview(payload)
+        return self.write_run([(prefix, memoryview(payload))], len(payload))
+
+    async def write_run(self, pieces: list[tuple[bytes, memoryview]], payload_size: int) -> None:
+        """Send and remove each prefix and payload of `pieces`, without resuming the caller."""
+        session = self._session
 
         def send_payload() -> bool:
-            nonlocal prefix, view
-            size = self._session.send_payload(self._socket, prefix, view)
-            self._count_payload(size)
-            prefix, view = b"", view[size:]
-            return not view and not self._session.unsent_ciphertext
+            while pieces:
+                prefix, view = pieces[0]
+                size = session.send_payload(self._socket, prefix, view)
+                self._count_payload(size)
+                if size < len(view) or session.unsent_ciphertext:
+                    pieces[0] = b"", view[size:]
+                    return False
+                del pieces[0]
+            return True
 
         try:
-            if self.needs_turn(len(view)) or not send_payload():
+            if self.needs_turn(payload_size) or not send_payload():
                 await self._repeat_attempt(self._writer, send_payload, self.timeout)
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None

@@ -4,31 +4,57 @@ import re
 from collections.abc import Callable
 
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.transport.connections.session import allocate_buffer
+from blockfed.transport.connections.session import RECORD_BYTES, allocate_buffer
 from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.http.heads import Head
+from blockfed.transport.sockets import RECEIVE_WINDOW_BYTES
 
+MAX_RUN_BYTES = RECEIVE_WINDOW_BYTES
+MAX_RUN_CHUNKS = 32
+MAX_JOINED_BYTES = 3 * RECORD_BYTES  # below the limit of a prefix in _records.c
 LAST_CHUNK = b"0\r\n\r\n"
 CHUNK_SIZE_LINE = re.compile(rb"([0-9A-Fa-f]{1,16})(;.*)?\r\n")
 
 
 class BodyWriter:
-    """Writes a chunked body. `head` goes out with the first chunk."""
+    """Writes a chunked body, in runs of chunks. `head` goes out with the first chunk."""
 
     def __init__(self, stream: TlsStream, head: bytes = b"") -> None:
         self.stream = stream
         self.has_started = False
         self._prefix = head  # later the end of the previous chunk, which saves a system call
+        self._pieces: list[tuple[bytes, memoryview]] = []
+        self._run_size = self._run_count = 0
+
+    def add_chunk(self, header: bytes, payload: bytes | memoryview) -> bool:
+        """Append it to the unsent run. Returns whether `flush_chunks` must follow."""
+        self._add_piece(b"%b%x\r\n%b" % (self._prefix, len(header) + len(payload), header), payload)
+        self._prefix, self.has_started = b"\r\n", True
+        self._run_size += len(payload)
+        self._run_count += 1
+        return self._run_size >= MAX_RUN_BYTES or self._run_count >= MAX_RUN_CHUNKS
+
+    async def flush_chunks(self) -> None:
+        stream, size = self.stream, self._run_size
+        self._run_size = self._run_count = 0
+        if size and stream.is_turn_over and not stream.needs_turn(size):
+            await stream.wait_for_turn()
+        await stream.write_run(self._pieces, size)
 
     async def write_chunk(self, header: bytes, payload: bytes | memoryview) -> None:
-        prefix = b"%b%x\r\n%b" % (self._prefix, len(header) + len(payload), header)
-        self._prefix, self.has_started = b"\r\n", True
-        await self.stream.write(prefix, payload)
-        if self.stream.is_turn_over:
-            await self.stream.wait_for_turn()
+        self.add_chunk(header, payload)
+        await self.flush_chunks()
 
     async def finish_body(self) -> None:
-        await self.stream.write(self._prefix + LAST_CHUNK)
+        self._add_piece(self._prefix + LAST_CHUNK, b"")
+        await self.flush_chunks()
+
+    def _add_piece(self, prefix: bytes, payload: bytes | memoryview) -> None:
+        """A short piece becomes a part of the next prefix, with which it shares a system call."""
+        pieces = self._pieces
+        if pieces and len(pieces[-1][0]) + len(pieces[-1][1]) <= MAX_JOINED_BYTES:
+            prefix = b"".join([*pieces.pop(), prefix])
+        pieces.append((prefix, memoryview(payload)))
 
 
 class BodyReader:

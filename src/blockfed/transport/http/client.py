@@ -245,7 +245,10 @@ class HttpNetwork:
             if stream.server:  # for each request, because the connection may precede a revocation
                 self.revoked_servers.check_server(stream.server, stream.label)
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
-                await stream.write(head, message)
+                if isinstance(content, UploadBody) and is_site:
+                    await content.get_writer(stream, head)
+                else:
+                    await stream.write(head, message)
             # A node's frames may come from another connection, whose loss must not cause a retry.
             if isinstance(content, UploadBody) and is_site and self.has_long_path():
                 await content.send_start(stream)

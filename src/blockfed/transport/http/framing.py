@@ -114,10 +114,10 @@ class BodyFrameReader:
         if self._run.frames:
             content = self._run.frames[0].header
         else:
-            if body.stream.is_turn_over:
-                await body.stream.wait_for_turn()
             if not await body.read_segment_size():
                 return None
+            if body.stream.is_turn_over:
+                await body.stream.wait_for_turn()
             content = await body.read_bytes(FRAME_HEADER.size, "a frame header")
         header = decode_frame_header(content)
         self._index, self._unread_payload_size, _ = header

@@ -9,7 +9,7 @@ from typing import Any
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import REPLY_UNIT_BYTES, WASTED_REQUEST_UNITS
-from blockfed.protocol.rpc import Call, Download, Frame, Peer, Role, Router, Upload
+from blockfed.protocol.rpc import Call, DeferrableFrame, Download, Frame, Peer, Role, Router, Upload
 from blockfed.transport.connections.scheduling import CALL_QUEUE
 from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.http import framing
@@ -131,7 +131,10 @@ class RequestHandler:
         writer = BodyWriter(self._stream, DOWNLOAD_HEAD)
         try:
             async for frame in frames:
-                await writer.write_chunk(*framing.encode_frame(frame))
+                is_full = writer.add_chunk(*framing.encode_frame(frame))
+                is_deferrable = isinstance(frame, DeferrableFrame)
+                if is_full or not is_deferrable or self._router.throttle.is_enabled:
+                    await writer.flush_chunks()
                 await self._router.throttle_request(self._peer, endpoint)
         except Exception as exception:
             if not writer.has_started:

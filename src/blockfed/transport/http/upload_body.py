@@ -25,7 +25,7 @@ class UploadBody:
     async def send_start(self, stream: TlsStream) -> None:
         """Send the first frames, and keep copies for a repetition on another `stream`."""
         with _suppress_connection_loss(stream):
-            writer = await self._get_writer(stream)
+            writer = await self.get_writer(stream)
             while self._start_bytes < START_BYTES:
                 if (frame := await anext(self._frames, None)) is None:
                     await self._finish_body(writer)
@@ -43,15 +43,15 @@ class UploadBody:
 
     async def _send_frames(self, stream: TlsStream) -> None:
         with _suppress_connection_loss(stream):
-            writer = await self._get_writer(stream)
+            writer = await self.get_writer(stream)
             async for frame in self._frames:
                 await writer.write_chunk(*framing.encode_frame(frame))
             await self._finish_body(writer)
 
-    async def _get_writer(self, stream: TlsStream) -> BodyWriter:
-        """On a new `stream`, first send the message and the frames that were consumed so far."""
+    async def get_writer(self, stream: TlsStream, head: bytes = b"") -> BodyWriter:
+        """On a new `stream`, first send `head`, the message and the frames consumed so far."""
         if self._writer is None or self._writer.stream is not stream:
-            self._writer, self._is_sent = BodyWriter(stream), False
+            self._writer, self._is_sent = BodyWriter(stream, head), False
             for chunk in self._start_chunks:
                 await self._writer.write_chunk(*chunk)
         return self._writer
