@@ -146,4 +146,5 @@ So the first change alone would have traded stability for time: a healthy coordi
 | The leader | 98.0, 99.6, 84.3 | 54.9, 55.8, 45.2 | 11.3, 9.7, 0.5 | Nothing |
 | A worker | 91.0, 90.4, 99.8 | 52.1, 53.1, 55.0 | 8.5, 7.0, 10.3 | 2.6-3.0 GB |
 
-Five of the six **miss** the target of 5 s plus the resend.
+Five of the six **miss** the target of 5 s plus the resend. One traced run at scale 0.03, with 4 workers, did not reproduce the worker's
+delay: it was a suspect after 3.2 s, and batches resumed after 4.1 s. The cause at full size is not traced.

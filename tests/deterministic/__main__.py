@@ -47,7 +47,7 @@ def main():
     run = run_masked_schedule if arguments.masked else run
     run = run_revalidation_schedule if arguments.revalidation else run
     run = run_steering_schedule if arguments.steering else run
-    run = run_region_schedule if arguments.regions else run
+    run = partial(run_region_schedule, is_masked=arguments.masked) if arguments.regions else run
     if arguments.trace:
         result = run(arguments.first_seed)
         print(*result.format_trace(), *result.failures, sep="\n")

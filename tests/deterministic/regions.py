@@ -12,7 +12,13 @@ import random
 from dataclasses import replace
 
 from blockfed.concurrency import run_all
-from blockfed.model.config import ClusterConfig, ModalityConfig, RoundConfig, Settings
+from blockfed.model.config import (
+    ClusterConfig,
+    EncodingConfig,
+    ModalityConfig,
+    RoundConfig,
+    Settings,
+)
 from blockfed.protocol import workers
 from blockfed.protocol.errors import RequestError
 from tests.deterministic import faults, masked, schedule
@@ -212,13 +218,17 @@ def create_region_config(is_masked=False, **options):
     return add_regions(config, **options)
 
 
-def run_region_schedule(seed):
+def run_region_schedule(seed, is_masked=False):
     """Every third seed has only faults of regions. Odd seeds force the rare mechanisms."""
     generator = random.Random(seed)
     locations, restrictions = generator.choice(WORKER_LOCATIONS), generator.choice(RESTRICTIONS)
     config = add_regions(draw_config(generator), locations, restrictions)
+    if is_masked:
+        probe = config.probe.replace(is_masked=True, encodings=EncodingConfig(download="float32"))
+        config = replace(config, probe=probe)
     probability = generator.choice([0.1, 0.25]) if seed % 3 else 0
-    features = [name for name in faults.FEATURES if generator.random() < probability]
+    names = masked.FEATURES if is_masked else faults.FEATURES
+    features = [name for name in names if generator.random() < probability]
     features = [name for name in features if name != "lasting_fault"]
     may_void_any_group = bool(features)
     features += ["twin_site"] * (generator.random() < 0.3)

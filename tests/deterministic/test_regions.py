@@ -122,3 +122,10 @@ def test_region_schedules_keep_every_promise():
     assert {result.seed: result.failures for result in results if result.failures} == {}
     for name in ("region_faults", "fallback_updates", "cross_region_sums", "voided_rounds"):
         assert any(result.counts[name] for result in results), name
+
+
+def test_masked_region_schedules_keep_every_promise():
+    results = [run_region_schedule(seed, is_masked=True) for seed in range(2)]
+
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+    assert all(result.counts["cross_region_sums"] for result in results)
