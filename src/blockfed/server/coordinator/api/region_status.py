@@ -7,10 +7,10 @@ from blockfed.server.coordinator.context import LeaderContext
 def describe_regions(context: LeaderContext) -> dict[str, RegionStatus]:
     replica_regions = context.state_store.state.replica_regions
     update_counts = context.state_store.round.group_update_counts
-    names = {group.region for group in context.groups.values() if group.region}
+    names = {group.region for group in context.list_known_groups() if group.region}
     regions = {}
     for name in sorted(names.union(replica_regions.values())):
-        groups = [group for group in context.groups.values() if group.region == name]
+        groups = [group for group in context.list_known_groups() if group.region == name]
         replica_names = sorted(r for r, region in replica_regions.items() if region == name)
         regions[name] = RegionStatus(
             replica_names=tuple(replica_names),
