@@ -77,7 +77,7 @@ BUGS = {
         "for i in sorted(terms))",
         "for i in [*sorted(terms), *sorted(terms)[1:2]])",
         "cut_region_link",
-        "P7",
+        "P3",
         ("--regions", "--round-seconds=3", "--faults=1"),
     ),
 }

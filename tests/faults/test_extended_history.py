@@ -4,7 +4,7 @@ import pytest
 
 from blockfed.model.evaluation import MetricSummary
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import OPERATOR, Exit, Pause, Report, Summary, Threshold
+from blockfed.testing.history.events import OPERATOR, Exit, Fault, Pause, Report, Summary, Threshold
 from tests.faults.test_history_checker import ModelServer
 
 
@@ -24,6 +24,31 @@ def test_only_a_persisted_update_must_not_become_stale(is_persisted):
     server.refuse_update(update, RefusalReason.STALE_BASE_VERSION)
 
     assert list_promises(server) == ({"persistence"} if is_persisted else set())
+
+
+@pytest.mark.parametrize(
+    ("site", "is_overlapping", "expected_promises"),
+    [
+        ("site-0", True, set()),
+        ("site-1", True, {"persistence"}),
+        ("site-0", False, {"persistence"}),
+    ],
+)
+def test_persisted_update_may_become_stale_only_with_its_region(
+    site, is_overlapping, expected_promises
+):
+    server = ModelServer()
+    fault = Fault(actor=OPERATOR, name="kill_leader_region", region_sites={site})
+    server.record_event(fault)
+    update = server.submit_update(0)
+    server.record_event(Exit(actor=update.actor, sequence=update.sequence, is_persisted=True))
+    if is_overlapping:
+        server.record_event(fault)
+    for _ in range(4):
+        server.commit_version([])
+    server.refuse_update(update, RefusalReason.STALE_BASE_VERSION)
+
+    assert list_promises(server) == expected_promises
 
 
 @pytest.mark.parametrize(

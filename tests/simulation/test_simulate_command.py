@@ -247,3 +247,14 @@ def test_lossy_encoding_reduces_the_bytes_of_every_round(start_simulation, encod
     for figures in report["rounds"]:
         assert ratio < float32_bytes / figures["uploaded_bytes"] < ratio + 0.1
         assert ratio < float32_bytes / figures["downloaded_bytes"] < ratio + 0.1
+
+
+def test_global_workload_counts_the_bytes_between_regions(start_simulation):
+    arguments = "tuvara-global", "--sites", "20", "--scale", "0.004", "--rounds", "1"
+    report, model_bytes = json.loads(read_output(start_simulation(*arguments))), 0.004 * 2.4e9
+
+    assert report["verified"]
+    assert 2 * model_bytes < report["cross_region_bytes"] < 6 * model_bytes
+    assert report["uploaded_bytes"] > 6 * model_bytes
+    site_counts = {name: r["site_count"] for name, r in report["rounds"][0]["regions"].items()}
+    assert site_counts == {"us": 11, "eu": 6, "asia": 3}

@@ -1,5 +1,7 @@
 """Commands that run nodes."""
 
+import itertools
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -25,6 +27,11 @@ from blockfed.storage.records import read_record
 
 MAX_LOCAL_WORKER_COUNT = 8
 
+LocalRegionsOption = Annotated[
+    list[str] | None,
+    typer.Option("--region", help="Repeat to divide the replicas and workers among regions."),
+]
+
 RegionOption = Annotated[
     str | None,
     typer.Option(
@@ -41,27 +48,48 @@ def start_cluster(
     workers: Annotated[
         int, typer.Option(min=1, help="Worker processes for each worker directory.")
     ] = min(count_cores(), MAX_LOCAL_WORKER_COUNT),
+    regions: LocalRegionsOption = None,
 ) -> None:
     """Run every node of the federation on this machine, until interrupted."""
     configure_logging("cluster")
-    supervise_processes(create_node_processes(directory, workers))
+    supervise_processes(create_node_processes(directory, workers, regions or ()))
 
 
-def create_node_processes(directory: Path, workers: int) -> list[NodeProcess]:
-    nodes_directory = directory / nodes.NODES_DIRECTORY_NAME
+def create_node_processes(
+    directory: Path, workers: int, regions: Sequence[str] = ()
+) -> list[NodeProcess]:
+    nodes_directory, regions = directory / nodes.NODES_DIRECTORY_NAME, list(dict.fromkeys(regions))
     commands = [
         ["replica", str(path.parent)]
         for path in sorted(nodes_directory.glob(f"*/{nodes.REPLICA_FILE_NAME}"))
-    ] + [
-        ["worker", str(path.parent), f"--processes={workers}"]
-        for path in sorted(nodes_directory.glob(f"*/{nodes.WORKER_FILE_NAME}"))
     ]
+    for command, region in zip(commands, itertools.cycle(regions)):
+        command.append(f"--region={region}")
+    for path in sorted(nodes_directory.glob(f"*/{nodes.WORKER_FILE_NAME}")):
+        commands += _list_worker_commands(path.parent, workers, regions)
     if not commands:
         raise ConfigurationError(f"{nodes_directory} holds no node; run `blockfed init` first")
     mask_directory = directory / nodes.MASK_SERVICE_DIRECTORY_NAME / nodes.NODES_DIRECTORY_NAME
     for path in sorted(mask_directory.glob(f"*/{nodes.MASK_NODE_FILE_NAME}")):
         commands.append(["masks", "node", str(path.parent)])
     return [NodeProcess(command) for command in commands]
+
+
+def _list_worker_commands(directory: Path, count: int, regions: Sequence[str]) -> list[list[str]]:
+    """Divide `count` processes among `regions`, each of which gets at least one."""
+    count = max(count // (len(regions) or 1), 1)
+    command = ["worker", str(directory), f"--processes={count}"]
+    port = read_record(directory / nodes.WORKER_FILE_NAME, nodes.WorkerConfig).address.port
+    return [
+        [
+            *command,
+            f"--region={region}",
+            f"--machine={directory.name}-{region}",
+            f"--port={port + index * count}",
+            f"--data={directory / nodes.DATA_DIRECTORY_NAME}-{region}",
+        ]
+        for index, region in enumerate(regions)
+    ] or [command]
 
 
 def start_replica(

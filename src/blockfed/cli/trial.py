@@ -9,7 +9,7 @@ from typing import Annotated
 
 import typer
 
-from blockfed.cli.nodes import create_node_processes
+from blockfed.cli.nodes import LocalRegionsOption, create_node_processes
 from blockfed.cli.options import DEFAULT_DIRECTORY, DirectoryOption, JsonOption
 from blockfed.cli.output import print_result
 from blockfed.errors import BlockfedError, ConfigurationError
@@ -35,6 +35,7 @@ def run_trial(
         int | None,
         typer.Option(min=1, help="Run only this many jobs at once, each for one update."),
     ] = None,
+    regions: LocalRegionsOption = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
@@ -45,7 +46,7 @@ def run_trial(
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the jobs end too
     with contextlib.ExitStack() as resources:
         operator = resources.enter_context(LocalOperator(directory))
-        _start_nodes(operator, resources)
+        _start_nodes(operator, resources, regions or [])
         modalities = list_modalities(operator.fetch_layout(None).schema.blocks)
         entries = read_roster(roster, modalities, (s.name for s in operator.get_registry().sites))
         command = [sys.executable, str(script), *(arguments or ())]
@@ -66,7 +67,9 @@ def run_trial(
         raise BlockfedError(f"{script} failed at {format_names(names)}")
 
 
-def _start_nodes(operator: LocalOperator, resources: contextlib.ExitStack) -> None:
+def _start_nodes(
+    operator: LocalOperator, resources: contextlib.ExitStack, regions: list[str]
+) -> None:
     hosts = {address.host for address in operator.connection.replicas}
     if remote_hosts := [
         host for host in hosts if not ip_address(get_listen_host(host)).is_loopback
@@ -77,7 +80,7 @@ def _start_nodes(operator: LocalOperator, resources: contextlib.ExitStack) -> No
         )
     if _is_serving(operator):
         return
-    processes = create_node_processes(operator.directory, WORKER_COUNT)
+    processes = create_node_processes(operator.directory, WORKER_COUNT, regions)
     log_path = operator.directory / "nodes.log"
     for process in processes:
         process.log_path = log_path

@@ -36,7 +36,15 @@ from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import MACHINE_REGIONS, REGION_LINKS, Plan, RunDirectory
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
-from blockfed.testing.history.events import OPERATOR, Fault, Report, Scan, SealedLoss, Summary
+from blockfed.testing.history.events import (
+    OBSERVER,
+    OPERATOR,
+    Fault,
+    Report,
+    Scan,
+    SealedLoss,
+    Summary,
+)
 from blockfed.testing.record import read_events
 
 # "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
@@ -85,7 +93,8 @@ def run_faults(
     ) as cluster:
 
         def locate_site(site: str, pid: int) -> None:
-            cluster.set_site_region(site, pid, plan.get_site_region(site))
+            if site != OBSERVER:  # exited sites of every region wait for its record
+                cluster.set_site_region(site, pid, plan.get_site_region(site))
 
         run_directory.enroll_sites(cluster.operator)
         with Load(
@@ -142,8 +151,18 @@ def _inject_fault(experiment: Experiment, name: str, mode: Mode) -> Iterator[Non
     finally:
         workers = frozenset(node.name for node in nodes if node in experiment.cluster.workers)
         event = Fault(actor=OPERATOR, name=name, targets=targets, workers=workers)
+        event = event.replace(region_sites=_list_region_sites(experiment, workers))
         experiment.recorder.append(event, started_at)
     _check_exits(experiment)
+
+
+def _list_region_sites(experiment: Experiment, failed_workers: frozenset[str]) -> frozenset[str]:
+    plan = experiment.plan
+    workers = experiment.cluster.workers[: plan.worker_count]
+    regions = {node.region for node in workers if node.region and node.name not in failed_workers}
+    return frozenset(
+        s for s in plan.actor_names if regions and plan.get_site_region(s) not in regions
+    )
 
 
 def _audit_disks(experiment: Experiment) -> None:

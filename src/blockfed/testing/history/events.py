@@ -258,6 +258,7 @@ class Fault(BaseEvent):
     name: str
     targets: tuple[str, ...] = ()
     workers: frozenset[str] = frozenset()  # those of `targets`
+    region_sites: frozenset[str] = frozenset()  # of the regions that fail while another one serves
 
 
 class Failure(BaseEvent):

@@ -8,7 +8,7 @@ from collections.abc import Iterator, Sequence
 
 from blockfed.model.evaluation import MetricSummary
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import Exit, Report, Summary
+from blockfed.testing.history.events import Exit, Fault, Report, Summary
 from blockfed.testing.history.index import History, UpdateKey, Violation
 
 MAX_COUNT_RATIO = 200  # to the median; the default of `rounds.max_count_ratio`
@@ -17,13 +17,24 @@ MAX_TOTAL_RATIO = 9  # to the other sites' total
 
 
 def check_exits(history: History) -> Iterator[Violation]:
-    """An update that was accepted and persisted must count before it becomes stale."""
+    """An update that was accepted and persisted must count before it becomes stale.
+
+    Its copies are all in one region, so the loss of that region suspends this promise.
+    """
     for event in history.get_events(Exit):
         key = UpdateKey(event.actor, event.sequence)
         outcome = history.outcomes.get(key)
         is_stale = outcome and outcome.refusal_reason is RefusalReason.STALE_BASE_VERSION
-        if event.is_persisted and is_stale:
+        if event.is_persisted and is_stale and not _overlaps_region_loss(history, key):
             yield Violation("persistence", f"{key} was persisted, but no round replayed it")
+
+
+def _overlaps_region_loss(history: History, key: UpdateKey) -> bool:
+    return any(
+        not (fault.precedes(history.updates[key]) or history.outcomes[key].precedes(fault))
+        for fault in history.get_events(Fault)
+        if key.site in fault.region_sites
+    )
 
 
 def check_reports(history: History) -> Iterator[Violation]:
