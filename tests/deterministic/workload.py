@@ -23,6 +23,7 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     VersionRequest,
 )
+from blockfed.server.coordinator.records import PLACEMENT_PREFIX
 from blockfed.site.site import Site
 from blockfed.site.updates.delta import DeltaEncoder
 from blockfed.testing.history import events
@@ -101,7 +102,7 @@ class SiteProgram:
 
     async def _run(self, node):
         workload, version = self._workload, None
-        while not workload.is_enrolled:
+        while not (workload.is_enrolled and self._is_region_known()):
             await asyncio.sleep(0.2)
         leader = LeaderClient(node.network, workload.cluster.replica_addresses)
         site = node.service = Site(node.disk.directory, leader)
@@ -120,6 +121,14 @@ class SiteProgram:
                         tasks.create_task(self._submit_update(site, update))
                 while workload.is_calm and not all(update.outcome for update in self.updates):
                     await asyncio.sleep(0.25)
+
+    def _is_region_known(self):
+        """A site refuses `allowed_regions` of which none has ever had a worker, as misspelled."""
+        cluster = self._workload.cluster
+        regions = cluster.config.allowed_regions.get(self.name)
+        return not regions or any(
+            cluster.consensus.read_prefix(PLACEMENT_PREFIX + r) for r in regions
+        )
 
     def _draw_anomaly(self, probability):
         return not self._workload.is_calm and self._scheduler.draw_chance(probability)

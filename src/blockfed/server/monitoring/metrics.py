@@ -138,7 +138,7 @@ def _collect_regions(context: LeaderContext) -> Iterator[Metric]:
         ("replica_majority", "1 if its loss would stop every commit.", "has_replica_majority"),
     ):
         values = {region: getattr(status, field) for region, status in regions.items()}
-        yield _build_gauges(f"region_{name}", description, "region", values)
+        yield _build_gauges(f"region_{name}", description, "region", values or {"": 0})
 
 
 def _collect_evaluations(context: LeaderContext) -> Iterator[Metric]:
