@@ -39,7 +39,14 @@ SITE_PATHS = {
     "/v1/budget/merge",
     "/v1/statistics",
     *("/v1/staging/put", "/v1/staging/list", "/v1/evaluation/report", "/v1/relay"),
-    *("/v1/update/persist", "/v1/persisted/put", "/v1/witness", "/v1/round", "/v1/leader"),
+    *(
+        "/v1/update/persist",
+        "/v1/persisted/put",
+        "/v1/witness",
+        "/v1/regions",
+        "/v1/round",
+        "/v1/leader",
+    ),
     *("/v1/version/names", "/v1/announcement", "/v1/adoption", "/v1/error"),
     *("/v1/check/time", "/v1/check/requirements", "/v1/check/upload", "/v1/check/download"),
 }
