@@ -3,7 +3,7 @@
 import pytest
 
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import Accept, Exit, Persist, Store, Submit
+from blockfed.testing.history.events import OPERATOR, Accept, Exit, Finish, Persist, Store, Submit
 from tests.faults.test_history_checker import PROBE, ModelServer
 
 DUPLICATE, STALE = RefusalReason.DUPLICATE_UPDATE, RefusalReason.STALE_BASE_VERSION
@@ -103,6 +103,8 @@ def test_overtaken_update_is_reported_unless_it_was_already_stale(server, delay,
 def test_no_defect_except_a_revocation_ends_an_accepted_update(server, reason, is_accepted):
     update = server.submit_update(0, defect=reason)
     record_steps(server, update, [Accept] * is_accepted)
+    if reason is RefusalReason.STUDY_FINISHED:
+        server.record_event(Finish(actor=OPERATOR, number=server.latest))
 
     server.refuse_update(update, reason)
 

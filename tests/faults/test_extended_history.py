@@ -2,7 +2,7 @@
 
 import pytest
 
-from blockfed.model.evaluation import MetricSummary
+from blockfed.model.evaluation import MetricSummary, SiteValue
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import OPERATOR, Exit, Fault, Pause, Report, Summary, Threshold
 from tests.faults.test_history_checker import ModelServer
@@ -97,6 +97,20 @@ def test_summary_limits_a_count_only_as_documented(counts, applied_counts, is_va
     server.record_event(Summary(actor=OPERATOR, number=0, metrics={"auc": summary}))
 
     assert list_promises(server) == (set() if is_valid else {"evaluation"})
+
+
+@pytest.mark.parametrize(("lowest_index", "expected_promises"), [(0, set()), (1, {"evaluation"})])
+def test_summary_names_the_worst_site(lowest_index, expected_promises):
+    server = ModelServer()
+    values = [SiteValue(site=f"site-{index}", value=index / 4) for index in range(3)]
+    for item in values:
+        fields = {"value": item.value, "example_count": 1, "is_acknowledged": True}
+        server.record_event(Report(actor=item.site, number=0, metric="auc", **fields))
+    summary = MetricSummary(lowest=values[lowest_index], highest=values[2])
+    summary = summary.add_values((item.value, 1) for item in values)
+    server.record_event(Summary(actor=OPERATOR, number=0, metrics={"auc": summary}))
+
+    assert list_promises(server) == expected_promises
 
 
 @pytest.mark.parametrize(

@@ -6,7 +6,7 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from blockfed.model.evaluation import MetricSummary
+from blockfed.model.evaluation import MetricSummary, SiteValue
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import Exit, Fault, Report, Summary
 from blockfed.testing.history.index import History, UpdateKey, Violation
@@ -50,13 +50,19 @@ def check_reports(history: History) -> Iterator[Violation]:
             optional = [report for report in sent if not report.is_acknowledged]
             subsets = itertools.combinations(optional, max(summary.site_count - len(required), 0))
             if not any(
-                summary.replace(mean=0) == expected.replace(mean=0)
-                and math.isclose(summary.mean, expected.mean)
+                _matches_summary(summary, expected)
                 for expected in (_summarize_reports([*required, *subset]) for subset in subsets)
             ):
                 expectation = f"the acknowledged reports give {_summarize_reports(required)}"
                 detail = f"{metric} of version {event.number} has {summary}; {expectation}"
                 yield Violation("evaluation", detail)
+
+
+def _matches_summary(actual: MetricSummary, expected: MetricSummary) -> bool:
+    if not (actual.lowest or actual.highest):  # as from a leader of 0.3.1, or after a lost ledger
+        expected = expected.replace(lowest=None, highest=None)
+    is_close = math.isclose(actual.mean, expected.mean)
+    return is_close and actual.replace(mean=0) == expected.replace(mean=0)
 
 
 def _summarize_reports(reports: Sequence[Report]) -> MetricSummary:
@@ -65,4 +71,7 @@ def _summarize_reports(reports: Sequence[Report]) -> MetricSummary:
     if len(counts := sorted(report.example_count for report in reports)) > 1:
         limit = MAX_COUNT_RATIO * max(statistics.median_low(counts), MIN_MEDIAN_COUNT)
         limit = max(limit, MAX_TOTAL_RATIO * sum(min(count, limit) for count in counts[:-1]))
+    if values := sorted((report.value, report.actor) for report in reports):
+        lowest, highest = (SiteValue(site=site, value=x) for x, site in (values[0], values[-1]))
+        summary = summary.replace(lowest=lowest, highest=highest)
     return summary.add_values((r.value, int(min(r.example_count, limit))) for r in reports)
