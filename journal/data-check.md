@@ -41,3 +41,23 @@ Metrics are already refused under a budget, and features follow that rule. The p
 Each report is one etcd key, which a backup copies like any other. The leader keeps none in memory, so neither a round nor a failover reads them; the operator's
 process pools them. The forecast builds the update that each site would declare, and runs the commit's own `find_smallest_cohorts`. A test compares it with a
 real round on both sides of the threshold.
+
+## The pilot
+
+`python -m benchmarks.pilot_recipes REVIEWS.csv --seeds 0 1 2` runs 8 sites of 144 movie review sentences through `join_federation` on a local cluster, for 12 rounds.
+The frozen all-MiniLM-L6-v2 gives 384 features, and the shared block is a ReLU layer and a classifier. 36 planted words are scored as in
+[the other measurements](privacy-measurements.md#measured-recovery). A cell is the most words that either of two scores recovers from any of the 12 versions, or from all together.
+One ranking recovers 0.1 by chance, so the best of 24 is usually 1. Accuracy is on 2,000 other sentences.
+
+| Recipe | Accuracy, by seed | Words from one version | From all |
+|---|---|---|---|
+| The defaults | 0.507, 0.501, 0.486 | Held | |
+| Each site alone, in memory, as with a private block | 0.657, 0.659, 0.667 | | |
+| A threshold of 1,008, with 64 hidden units | 0.721, 0.734, 0.717 | 12, 13, 13 | 11, 16, 14 |
+| With 384 | 0.715, 0.720, 0.707 | 16, 11, 15 | 10, 14, 15 |
+| With 8 | 0.726, 0.725, 0.722 | 5, 6, 3 | 2, 9, 3 |
+| **With 64 and DP-SGD at epsilon 8** | 0.703, 0.703, 0.713 | 1, 1, 1 | 0, 0, 0 |
+| At epsilon 3 | 0.676, 0.701, 0.659 | 1, 1, 0 | 1, 0, 0 |
+
+DP-SGD used SGD with a learning rate of 1, a sample rate of 0.25 and 4 steps in a round; nothing was tuned. Two guesses were wrong: that 144 examples would be too few
+for it, and that a narrow layer would be enough. The narrow layer still gives up to 9 words. These are lower bounds from one model, whose fusion block has no second modality.

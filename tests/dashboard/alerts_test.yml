@@ -54,6 +54,17 @@ tests:
           - exp_labels: {federation: f, metric: auc, severity: warning}
             exp_annotations: {summary: Metric auc was worse than its best in the last 5 versions.}
       - {eval_time: 2m, alertname: BlockfedEvaluationRegressed}
+  - name: a site with an agreement alert
+    interval: 1m
+    input_series:
+      - {series: 'blockfed_site_disagrees{federation="f",site="a"}', values: 1 stale}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: BlockfedSiteDisagrees
+        exp_alerts:
+          - exp_labels: {federation: f, site: a, severity: warning}
+            exp_annotations: {summary: The updates of a disagree with those of the other sites.}
+      - {eval_time: 1m, alertname: BlockfedSiteDisagrees}
   - name: only the replica that stays behind
     interval: 1m
     input_series:

@@ -10,6 +10,7 @@ from functools import partial
 
 from tests.deterministic.combined import run_combined_schedule
 from tests.deterministic.masked import run_masked_schedule
+from tests.deterministic.quarantine import run_quarantine_schedule
 from tests.deterministic.regions import run_region_schedule
 from tests.deterministic.revalidation import run_revalidation_schedule
 from tests.deterministic.schedule import run_schedule
@@ -40,12 +41,14 @@ def main():
     parser.add_argument("--combined", action="store_true", help="see combined.py")
     parser.add_argument("--masked", action="store_true", help="see masked.py")
     parser.add_argument("--revalidation", action="store_true", help="see revalidation.py")
+    parser.add_argument("--quarantine", action="store_true", help="see quarantine.py")
     parser.add_argument("--steering", action="store_true", help="see steering.py")
     parser.add_argument("--regions", action="store_true", help="see regions.py")
     arguments = parser.parse_args()
     run = run_combined_schedule if arguments.combined else run_schedule
     run = run_masked_schedule if arguments.masked else run
     run = run_revalidation_schedule if arguments.revalidation else run
+    run = run_quarantine_schedule if arguments.quarantine else run
     run = run_steering_schedule if arguments.steering else run
     run = partial(run_region_schedule, is_masked=arguments.masked) if arguments.regions else run
     if arguments.trace:

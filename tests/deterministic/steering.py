@@ -3,6 +3,7 @@
 import asyncio
 import random
 from dataclasses import replace
+from functools import partial
 
 from blockfed.concurrency import run_all
 from blockfed.model.config import EncodingConfig
@@ -18,8 +19,8 @@ from tests.deterministic.config import draw_config
 FINISH_COUNT = 3
 
 
-def run_steering_schedule(seed):
-    """Every third seed uses secure aggregation."""
+def run_steering_schedule(seed, steer=None):
+    """Every third seed uses secure aggregation. `steer` replaces the operator's commands."""
     generator = random.Random(seed)
     config, features = draw_config(generator), None
     if seed % 3 == 0:
@@ -27,7 +28,9 @@ def run_steering_schedule(seed):
             config, probe=config.probe.replace(is_masked=True, encodings=EncodingConfig())
         )
         features = [name for name in masked.FEATURES if generator.random() < 0.25]
-    return schedule.run_schedule(seed, features, config=config, scenario=_run_scenario)
+    return schedule.run_schedule(
+        seed, features, config=config, scenario=partial(_run_scenario, steer or _steer_study)
+    )
 
 
 async def set_finished(simulation, is_finished):
@@ -42,12 +45,10 @@ async def set_finished(simulation, is_finished):
     return number
 
 
-async def _run_scenario(simulation):
+async def _run_scenario(steer, simulation):
     simulation.auditor.is_void_justified = True
     mask_auditor = masked.MaskAuditor(simulation) if simulation.cluster.probe.is_masked else None
-    await run_all(
-        [simulation.injector.inject_faults(schedule.FAULT_SECONDS), _steer_study(simulation)]
-    )
+    await run_all([simulation.injector.inject_faults(schedule.FAULT_SECONDS), steer(simulation)])
     await simulation.wait_for_progress()
     if mask_auditor:
         mask_auditor.check_hold_reasons()

@@ -18,16 +18,21 @@ def stage_chunk(blocks, index, memory_bytes):
     layout = create_federation(BASE_PROBE)[0].layout
     size, staging = layout.blocks["trunk"].chunks[0].size, Staging(memory_bytes, 0, None)
     state = SimpleNamespace(
-        shard=SimpleNamespace(chunks=range(len(layout.chunks))), info=SimpleNamespace(address="a")
+        shard=SimpleNamespace(chunks=range(len(layout.chunks))),
+        info=SimpleNamespace(address="a"),
+        get_grant_key=str,
     )
     declaration = SimpleNamespace(
         example_counts=dict.fromkeys(blocks, 1),
         buffer_only_blocks=(),
         encoding=None,
         wide_chunks="",
+        update_id="",
+        unchanged_mask="",
     )
+    claims = SimpleNamespace(site="a", declaration=declaration)
     upload = staging.open_upload(
-        SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration)
+        SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration, claims=claims)
     )
     handlers, error_code = UploadHandlers(layout, state, staging), None
     frames = SimpleNamespace(

@@ -194,6 +194,8 @@ def _select_new_entries(entries: Sequence[RosterEntry], registry: Registry) -> l
 
 def _format_row(site: SiteRecord) -> tuple[str, ...]:
     state = str(site.state)
+    if site.state is SiteState.ENROLLED and site.is_quarantined:
+        state = "quarantined"
     if site.state is SiteState.INVITED:
         expiry_time = datetime.fromtimestamp(site.invitation_expires_at, UTC)
         state = "expired" if is_invitation_expired(site) else f"invited until {expiry_time:%F}"

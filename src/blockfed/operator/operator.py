@@ -35,6 +35,7 @@ from blockfed.operator.roster import RosterEntry, build_entry
 from blockfed.operator.session import OperatorSession
 from blockfed.operator.statistics import DataCheck, build_data_check
 from blockfed.protocol import membership, operators
+from blockfed.protocol.activity import GET_AGREEMENT, SiteAgreement
 from blockfed.protocol.control import (
     CHANGE_SETTINGS,
     SET_PAUSED,
@@ -96,6 +97,10 @@ class Operator(OperatorSession):
     def get_statistics(self, timeout: float | None = None) -> DataCheck:
         """Return the sites' statistics, pooled too, with outlying sites and the expected holds."""
         return build_data_check(self.call(GET_STATISTICS, Empty(), timeout))
+
+    def get_agreement(self, timeout: float | None = None) -> dict[str, SiteAgreement]:
+        """Return how each site's updates agree with the other contributors', the worst first."""
+        return self.call(GET_AGREEMENT, Empty(), timeout).sites
 
     def list_actions(self, timeout: float | None = None) -> list[Action]:
         """Return the whole audit log, oldest first."""
@@ -341,6 +346,17 @@ class Operator(OperatorSession):
             is_read_only=is_read_only,
         )
         return self.call(membership.UPDATE_SITE, change, timeout)
+
+    def quarantine_site(
+        self, name: str, *, undo: bool = False, timeout: float | None = None
+    ) -> SiteRecord:
+        """Refuse the site's updates that are not accepted yet, or with `undo` end that."""
+        change = membership.SiteChange(name=build_entry(name, (), 1).name, is_quarantined=not undo)
+        site = self.call(membership.UPDATE_SITE, change, timeout)
+        if site.is_quarantined == undo and self.get_status(timeout).feature_level < 4:
+            # A leader of release 0.3.1 ignores the field.
+            raise ConfigurationError("a quarantine needs feature level 4; upgrade every server")
+        return site
 
     def revoke_site(self, name: str, timeout: float | None = None) -> membership.RevocationResult:
         """Refuse a site's key or token on every node, and drop its update from the open round."""

@@ -34,6 +34,7 @@ class SiteActivity(Record):
     membership: SiteState = SiteState.ENROLLED
     invitation_expires_at: float = 0  # Unix time
     is_read_only: bool = False
+    is_quarantined: bool = False
     declared_blocks: tuple[str, ...] = ()  # of its update in the open round
     declared_encoding: str | None = None  # likewise
     declared_base: int | None = None  # likewise
@@ -53,6 +54,26 @@ class SiteActivities(Record):
     extensions: dict[int, tuple[str, ...]] = {}  # by version number: the blocks that it appended
 
 
+class SiteAgreement(Record):
+    """Moving averages over the rounds that measured the site.
+
+    A deficit is the median contributor's cosine minus the site's.
+    """
+
+    credential_id: str  # a site that is enrolled again starts anew
+    round_count: int
+    version_number: int  # of the last measurement
+    cosine: float  # the mean over its blocks
+    deficit: float  # likewise
+    deficit_limit: float  # in the last round
+    blocks: dict[str, tuple[float, float]]  # the cosine and the deficit, the largest deficit first
+    has_alert: bool
+
+
+class AgreementReport(Record):
+    sites: dict[str, SiteAgreement]  # in a reply, the largest deficit first
+
+
 class SiteFilter(Record):
     """Selects one page of the dashboard's sites. An empty field matches every site."""
 
@@ -68,6 +89,7 @@ class DashboardView(Record):
 
 
 # Served by the coordinator.
+GET_AGREEMENT = Call("/v1/operator/agreement", {Role.OPERATOR}, Empty, AgreementReport)
 GET_SITE_ACTIVITY = Call(
     "/v1/operator/activity", {Role.OPERATOR, Role.REPLICA}, Empty, SiteActivities
 )

@@ -17,6 +17,7 @@ class RefusalReason(StrEnum):
     STALE_BASE_VERSION = "stale_base_version"
     DUPLICATE_UPDATE = "duplicate_update"
     STUDY_FINISHED = "study_finished"
+    SITE_QUARANTINED = "site_quarantined"
     NON_FINITE_VALUE = "non_finite_value"
     SCHEMA_MISMATCH = "schema_mismatch"
     BLOCK_NOT_PERMITTED = "block_not_permitted"

@@ -33,11 +33,16 @@ class SiteRecord(Record):
     invitation_expires_at: FiniteFloat = 0  # Unix time
     join_key_digest: Digest | None = None  # of the public key that used the token
     is_read_only: Annotated[bool, OMIT_IF_EMPTY] = False  # it may write no block
+    is_quarantined: Annotated[bool, OMIT_IF_EMPTY] = False  # likewise; from feature level 4
     # What the site has adopted, as in `announcements.Adoption`.
     authority_generation: Annotated[int, OMIT_IF_EMPTY] = 0
     replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""
     # By modality: the latest version when an operator removed it.
     removal_versions: Annotated[dict[Name, int], OMIT_IF_EMPTY] = {}
+
+    @property
+    def may_train(self) -> bool:
+        return not (self.is_read_only or self.is_quarantined)
 
     def record_removals(self, old_modalities: Iterable[str], latest_number: int) -> Self:
         """Return the record after a change from `old_modalities` at version `latest_number`."""
@@ -85,6 +90,7 @@ class SiteChange(SiteName):
     modalities: tuple[Name, ...] | None = None
     weight_multiplier: WeightMultiplier | None = None
     is_read_only: Annotated[bool | None, OMIT_IF_NONE] = None
+    is_quarantined: Annotated[bool | None, OMIT_IF_NONE] = None
 
 
 class RevocationResult(Record):

@@ -214,6 +214,24 @@ class Distribute(ShardCommand):
     root_routing: Routing
 
 
+class MeasureAgreement(Command):
+    """From feature level 4. See journal/agreement.md."""
+
+    update_ids: dict[str, str]  # of one version, by site
+
+
+class ChunkCosines(Record):
+    """The cosine of each update's sample with the sum of the others' normalized samples."""
+
+    block: str
+    sites: list[str]
+    cosines: list[float]
+
+
+class Cosines(Record):
+    chunks: list[ChunkCosines]
+
+
 AnyCommand = TypeVar("AnyCommand", bound=Command)
 
 
@@ -236,6 +254,7 @@ COMPACT = define_command("compact", Compact, Empty)
 FOLD = define_command("fold", Fold, Empty)
 FINALIZE = define_command("finalize", Finalize, FinalizeReply)
 DISTRIBUTE = define_command("distribute", Distribute, Empty)
+MEASURE_AGREEMENT = define_command("agreement", MeasureAgreement, Cosines)
 # Served by workers, for other workers.
 BACK_UP_ACCUMULATORS = Upload("/v1/accumulators/put", {Role.WORKER}, Command, Empty)
 READ_PARTIAL_SUMS = Download(

@@ -39,6 +39,7 @@ MULTIPLIER_PREFIX = "multipliers/"  # + site: MultiplierHistory
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
 BUDGET_PREFIX = "budgets/"  # + site, and "/" + index for each further page: Charges
 STATISTICS_PREFIX = "statistics/"  # + site: SiteStatistics
+AGREEMENT_PREFIX = "agreement/"  # + shard index: AgreementReport
 OBSERVATION_PREFIX = "observations/"  # + shard name: a part of the ObservationTable
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 

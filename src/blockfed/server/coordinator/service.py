@@ -9,7 +9,7 @@ from typing import NoReturn
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.model.record import compute_digest
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
-from blockfed.protocol.activity import GET_SITE_ACTIVITY
+from blockfed.protocol.activity import GET_AGREEMENT, GET_SITE_ACTIVITY
 from blockfed.protocol.budget import MERGE_CHARGES
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
@@ -27,6 +27,7 @@ from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_versio
 from blockfed.protocol.witnesses import Attestation, WitnessReport
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
+from blockfed.server.coordinator.agreement import measure_agreement
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.feature_level import maintain_feature_level
 from blockfed.server.coordinator.masking.masked_round import MaskedAggregation
@@ -123,6 +124,7 @@ class Coordinator:
         self.add_route(router, evaluation.SET_EXCLUDED, api.evaluation.set_excluded)
         self.add_route(router, REPORT_STATISTICS, api.statistics.report_statistics)
         self.add_route(router, GET_STATISTICS, api.statistics.get_statistics)
+        self.add_route(router, GET_AGREEMENT, api.agreement.get_agreement)
         self.add_route(router, MERGE_CHARGES, api.budget.merge_charges)
         self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
@@ -263,6 +265,7 @@ class Coordinator:
             maintain_feature_level(self.context),
             *(send_mask_revocations(self._network, state_store, node) for node in mask_nodes),
             state_store.write_observations(),
+            measure_agreement(self.context),
         )
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:

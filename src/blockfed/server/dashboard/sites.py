@@ -16,13 +16,14 @@ PAGE_SIZE = 10
 # Those that need attention are first.
 SITE_STATES = (
     *("refused", "absent", "waiting", "uploading", "complete", "training", "accepted"),
-    *("finished", "read-only", "invited", "revoked"),
+    *("finished", "quarantined", "read-only", "invited", "revoked"),
 )
 NEEDS_ATTENTION = "needs attention"  # a further value of `SiteFilter.state`
 BUDGET_WARNING_FRACTION = 0.9
 MISSED_VERSION_LIMIT = 3
 # The refusals that recur until someone acts. After any other, the site's next update can count.
 REMEDIES = {
+    RefusalReason.SITE_QUARANTINED: "Once it is repaired, run `blockfed site quarantine --undo`.",
     RefusalReason.NON_FINITE_VALUE: (
         "Ask the site to check its inputs for NaN, and to lower its learning rate or clip its "
         "gradients."
@@ -210,6 +211,8 @@ def _get_site_state(site: SiteActivity, absence_seconds: float) -> str:
     """A site makes no request while it trains, so only a long silence counts as absence."""
     if site.membership is not SiteState.ENROLLED:
         return site.membership.value
+    if site.is_quarantined:
+        return "quarantined"
     if site.update_state:
         return site.update_state.value
     if site.is_read_only:
@@ -221,7 +224,7 @@ def _get_site_state(site: SiteActivity, absence_seconds: float) -> str:
 def _list_expected_blocks(
     site: SiteActivity, block_modalities: Mapping[str, Sequence[str]]
 ) -> list[str]:
-    if site.is_read_only or site.membership is not SiteState.ENROLLED:
+    if site.is_read_only or site.is_quarantined or site.membership is not SiteState.ENROLLED:
         return []
     modalities = set(site.modalities)
     return [name for name, required in block_modalities.items() if modalities.issuperset(required)]

@@ -41,6 +41,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Region {{ $labels.region }} accepts no uploads.
+      - alert: BlockfedSiteDisagrees
+        expr: max by (federation, site) (blockfed_site_disagrees) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The updates of {{ $labels.site }} disagree with those of the other sites.
       - alert: BlockfedReplicaLagging
         expr: >-
           max by (federation) (blockfed_latest_version)

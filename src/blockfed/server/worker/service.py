@@ -92,6 +92,7 @@ class Worker:
         router.add_call(workers.FOLD, self._fold_batch)
         router.add_call(workers.FINALIZE, self._finalize_chunks)
         router.add_call(workers.DISTRIBUTE, self._distribute_chunks)
+        router.add_call(workers.MEASURE_AGREEMENT, self._uploads.samples.measure_agreement)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
         router.add_download(workers.READ_PARTIAL_SUMS, self._read_partial_sums)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)

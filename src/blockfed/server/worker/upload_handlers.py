@@ -7,6 +7,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.rpc import Empty, FrameHeader, FrameReader, Peer
 from blockfed.protocol.sites import ChunkIndexes, Grant, SequenceId
+from blockfed.server.worker.samples import SampleStore
 from blockfed.server.worker.staging import StagedUpload, Staging, check_encoding
 from blockfed.server.worker.state import WorkerState
 
@@ -22,6 +23,7 @@ class UploadHandlers:
         # The worker resets these two with each report.
         self.active_upload_ids: set[SequenceId] = set()
         self.ingested_bytes = 0
+        self.samples = SampleStore(layout, state)
         # By stream: its upload, and its `transferred_bytes` at the last progress.
         self._partial_chunks: dict[FrameReader, tuple[StagedUpload, int]] = {}
         self._layout = layout
@@ -93,6 +95,7 @@ class UploadHandlers:
             self.active_upload_ids.add(upload_id)
             self.ingested_bytes += header.size
             upload.discarded_chunk_count = 0
+            self.samples.record_chunk(upload.grant.claims, chunk, payload)
 
     def validate_header(self, grant: Grant, header: FrameHeader) -> tuple[Chunk, Encoding]:
         declaration = grant.declaration

@@ -24,6 +24,7 @@ from blockfed.testing.history.finishes import check_finishes
 from blockfed.testing.history.index import History, Violation
 from blockfed.testing.history.outcomes import check_outcomes
 from blockfed.testing.history.probe import Probe
+from blockfed.testing.history.quarantines import check_quarantines
 from blockfed.testing.history.site_work import check_exits, check_reports
 from blockfed.testing.history.steps import check_steps
 from blockfed.testing.history.versions import (
@@ -60,6 +61,7 @@ def check_promises(history: History, contributions: Contributions) -> list[Viola
         *check_isolations(history, contributions),
         *check_pauses(history),
         *check_finishes(history),
+        *check_quarantines(history),
         *check_outcomes(history, contributions),
         *check_acceptances(history),
         *check_exits(history),

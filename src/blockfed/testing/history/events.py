@@ -205,6 +205,14 @@ class Pause(BaseEvent):
     number: int  # of that round, or else of the latest version at the start
 
 
+class Quarantine(BaseEvent):
+    """The operator quarantined `site`, or undid that."""
+
+    kind: Literal["quarantine"] = "quarantine"
+    site: str
+    is_quarantined: bool
+
+
 class Finish(BaseEvent):
     """The operator was told that the study finished with version `number`."""
 
@@ -288,6 +296,7 @@ Event = Annotated[
     | SealedLoss
     | Pause
     | Finish
+    | Quarantine
     | Rollback
     | Extension
     | Isolation

@@ -16,6 +16,7 @@ from blockfed.testing.history.events import (
 )
 from blockfed.testing.history.index import History, UpdateKey, Violation
 from blockfed.testing.history.masking import may_exclude_update
+from blockfed.testing.history.quarantines import overlaps_quarantine
 
 
 def check_outcomes(history: History, contributions: Contributions) -> Iterator[Violation]:
@@ -93,6 +94,8 @@ def _is_justified(history: History, key: UpdateKey, outcome: Outcome, bound: int
                 and not outcome.precedes(finish)
                 for finish in history.get_events(Finish)
             )
+        case RefusalReason.SITE_QUARANTINED:
+            return overlaps_quarantine(history, update, outcome)
         case RefusalReason.DUPLICATE_UPDATE:
             return any(
                 other_key.site == key.site

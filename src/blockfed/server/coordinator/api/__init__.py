@@ -2,6 +2,7 @@
 
 from blockfed.server.coordinator.api import (
     activity,
+    agreement,
     budget,
     commits,
     control,
@@ -21,6 +22,7 @@ from blockfed.server.coordinator.api import (
 
 __all__ = [
     "activity",
+    "agreement",
     "budget",
     "commits",
     "control",

@@ -60,6 +60,7 @@ def _describe_site(
         membership=site.state,
         invitation_expires_at=site.invitation_expires_at,
         is_read_only=site.is_read_only,
+        is_quarantined=site.is_quarantined,
         declared_blocks=tuple(update.example_counts) if update else (),
         buffer_only_blocks=tuple(update.buffer_only_blocks) if update else (),
         declared_base=accepted.base_version if accepted else upload_base,

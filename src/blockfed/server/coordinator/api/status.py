@@ -17,6 +17,7 @@ from blockfed.protocol.operators import BlockStatus, ClusterStatus, LostWorker, 
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Peer
 from blockfed.protocol.sites import UpdateState
+from blockfed.server.coordinator.api.agreement import list_agreement_alerts
 from blockfed.server.coordinator.api.region_status import describe_regions, list_region_alerts
 from blockfed.server.coordinator.api.study import list_site_errors, list_study_alerts
 from blockfed.server.coordinator.context import LeaderContext
@@ -70,6 +71,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         + _list_capacity_alerts(context, mask_replies.values()),
         "blocks": _list_block_alerts(context, blocks),
         "learning": [
+            *list_agreement_alerts(state_store),
             *_list_regression_alerts(context),
             *_list_limit_alerts(state_store.round.parent.ledger),
         ],

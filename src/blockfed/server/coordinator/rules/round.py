@@ -299,6 +299,9 @@ class OpenRound:
         return None
 
     def _check_blocks(self, site: SiteRecord, example_counts: Mapping[str, int]) -> Refusal | None:
+        if site.is_quarantined:
+            detail = f"the operator has quarantined site {site.name!r}; ask it for the cause"
+            return build_refusal(RefusalReason.SITE_QUARANTINED, detail)
         if site.is_read_only:
             detail = f"site {site.name!r} is read-only: it can fetch and evaluate, but not train"
             return build_refusal(RefusalReason.BLOCK_NOT_PERMITTED, detail)

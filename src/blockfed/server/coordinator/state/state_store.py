@@ -44,6 +44,7 @@ from blockfed.server.coordinator.rules.lifecycle import FOLDED_STATES, SEALED_ST
 from blockfed.server.coordinator.rules.round import OpenRound
 from blockfed.server.coordinator.rules.uploads import MAX_BATCH_UPDATES
 from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
+from blockfed.server.coordinator.state.agreements import AgreementTable
 from blockfed.server.coordinator.state.audit import list_new_actions
 from blockfed.server.coordinator.state.charges import store_charges
 from blockfed.server.coordinator.state.evaluations import EvaluationHistory
@@ -130,7 +131,7 @@ class StateStore:
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
         self.evaluation_history = EvaluationHistory(history, self.registry)
         self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
-        self.training_sites: set[str] = set()  # the enrolled ones that are not read-only
+        self.training_sites: set[str] = set()  # the enrolled ones that may train
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placements: dict[str, Placement] = {}  # by group name
         self.weight_capacity = WeightCapacity()
@@ -141,6 +142,7 @@ class StateStore:
         self.evaluations: list[EvaluationReport] = []  # likewise
         self.epoch = leadership.epoch
         self.observations = ObservationTable({})
+        self.agreements = AgreementTable()
         self._store = store
         self._leadership = leadership
         self._secure_aggregation = secure_aggregation
@@ -674,12 +676,12 @@ class StateStore:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
         for site in sites:
             self.registry[site.name] = site
-            if (old_site := self.sites.pop(site.name, None)) and not old_site.is_read_only:
+            if (old_site := self.sites.pop(site.name, None)) and old_site.may_train:
                 self.training_sites.remove(site.name)
                 self.site_counts.subtract(get_permitted_blocks(old_site.modalities))
             if site.state is SiteState.ENROLLED:
                 self.sites[site.name] = site
-                if not site.is_read_only:
+                if site.may_train:
                     self.training_sites.add(site.name)
                     self.site_counts.update(get_permitted_blocks(site.modalities))
 
