@@ -219,7 +219,7 @@ def run_simulation(
             federation = cluster.federation_directory
             regions = LocalRegions(cluster, lost_region) if workload.region_links else None
         directories = enroll_sites(workload, own_sites, federation)
-        ports = regions.add_site_routes() if regions else {}
+        ports = regions.add_site_routes(own_sites) if regions else {}
         own_shard = Shard(workload, own_sites, directories, process_count, cores, ports)
         if driver_address and not is_driver:
             asyncio.run(run_follower(own_shard, driver_address))

@@ -26,7 +26,7 @@ class Assignment(Record):
     site_directories: dict[int, Path]  # by site index
     shared_directory: Path  # of all site processes on this machine
     driver_address: tuple[str, int] | None  # None: standard input is a socket to the driver
-    region_ports: dict[str, dict[int, int]] = {}  # as in `Shard`
+    site_ports: dict[int, dict[int, int]] = {}  # as in `Shard`
 
 
 @dataclass(frozen=True)
@@ -38,8 +38,8 @@ class Shard:
     site_directories: Mapping[str, Path]  # by site name
     process_count: int
     cores: Sequence[int] | None = None
-    # By region, the result of `LocalCluster.add_site_routes`.
-    region_ports: dict[str, dict[int, int]] = field(default_factory=dict)
+    # By site index, the result of `LocalCluster.add_site_routes`.
+    site_ports: dict[int, dict[int, int]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -64,7 +64,7 @@ async def start_site_processes(
                     site_directories={s.index: shard.site_directories[s.name] for s in sites},
                     shared_directory=Path(directory),
                     driver_address=driver_address,
-                    region_ports=shard.region_ports,
+                    site_ports=shard.site_ports,
                 )
                 path = Path(directory, f"{index}.json")
                 path.write_bytes(assignment.encode())

@@ -2,12 +2,15 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 from dataclasses import dataclass
 
+from blockfed.simulation.population import SitePlan
 from blockfed.testing import LocalCluster
 
 ROLE_REGIONS = ("leader", "follower")  # the leader's, and the first other one
 LOSS_ROUND_INDEX = 1  # the round before it opens the connections, and late sites count in the next
+SITES_PER_RELAY_PROCESS = 500  # each takes up to 30 threads and open files there
 # A replica outside the majority may still be copying a version that every site holds.
 IDLE_INTERVAL_SECONDS = 1
 MAX_IDLE_BYTES = 256 << 10  # in that interval
@@ -19,8 +22,16 @@ class LocalRegions:
     cluster: LocalCluster
     lost_region: str | None = None  # a name, or one of `ROLE_REGIONS`
 
-    def add_site_routes(self) -> dict[str, dict[int, int]]:
-        return {name: self.cluster.add_site_routes(name) for name in self.cluster.region_names}
+    def add_site_routes(self, sites: Sequence[SitePlan]) -> dict[int, dict[int, int]]:
+        """Return, by site index, the ports that replace the advertised ones."""
+        cluster, site_ports = self.cluster, {}
+        for start in range(0, len(sites), SITES_PER_RELAY_PROCESS):
+            if start:
+                cluster.add_relay_process()
+            ports = {name: cluster.add_site_routes(name) for name in cluster.region_names}
+            for site in sites[start : start + SITES_PER_RELAY_PROCESS]:
+                site_ports[site.index] = ports[str(site.region)]
+        return site_ports
 
     async def count_bytes(self) -> int:
         return await asyncio.to_thread(self.cluster.count_cross_region_bytes)

@@ -52,7 +52,7 @@ class SiteGroup:
                 plan,
                 assignment.site_directories[plan.index],
                 chunk_bytes,
-                assignment.region_ports.get(plan.region or ""),
+                assignment.site_ports.get(plan.index),
             )
             for plan in self._plans
         ]

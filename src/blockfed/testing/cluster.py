@@ -221,6 +221,9 @@ class LocalCluster:
             ports[node.address.port] = port
         return ports
 
+    def add_relay_process(self) -> None:
+        self._get_relay().add_process()
+
     def count_cross_region_bytes(self) -> int:
         """Return the bytes that `region_links` have delivered, with TLS but without TCP headers."""
         return self._get_relay().count_link_bytes()

@@ -22,48 +22,65 @@ class Relay:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._process = subprocess.Popen(
+        self._processes: list[subprocess.Popen[str]] = []
+        self._settings: list[tuple[object, ...]] = []
+        self.add_process()
+
+    def add_process(self) -> None:
+        """Serve later routes from a new process, which applies each link's rate separately."""
+        process = subprocess.Popen(
             [sys.executable, "-P", relay_process.__file__],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
         )
+        self._processes.append(process)
+        for command in self._settings:
+            self._send_command(process, *command)
 
     def add_route(
         self, node: str, advertised_port: int, listen_port: int, source: str | None = None
     ) -> None:
         """With `source`, every caller of `advertised_port` counts as that node."""
-        self._send_command("add_route", node, advertised_port, listen_port, source)
+        self._send_command(
+            self._processes[-1], "add_route", node, advertised_port, listen_port, source
+        )
 
     def add_link(self, link: RegionLink) -> None:
         """Emulate `link` for the connections that are opened from now on."""
         delay_seconds, bytes_per_second = link.round_trip_ms / 2000, link.mbit_per_second * 1e6 / 8
         for regions in (link.regions, link.regions[::-1]):
-            self._send_command("add_link", *regions, delay_seconds, bytes_per_second)
+            self._change_setting("add_link", *regions, delay_seconds, bytes_per_second)
 
     def set_region(self, node: str, region: str) -> None:
-        self._send_command("set_region", node, region)
+        self._change_setting("set_region", node, region)
 
     def count_link_bytes(self) -> int:
-        return self._send_command("count_link_bytes")
+        return sum(self._send_command(process, "count_link_bytes") for process in self._processes)
 
     def set_pid(self, node: str, pid: int) -> None:
         """Attribute the connections of the process group of leader `pid` to `node`."""
-        self._send_command("set_pid", node, pid)
+        self._change_setting("set_pid", node, pid)
 
     def set_blocked_links(self, links: Iterable[tuple[str, str]]) -> None:
         """Withhold what each (sender, receiver) in `links` sends, and release everything else."""
-        self._send_command("set_blocked_links", list(links))
+        self._change_setting("set_blocked_links", list(links))
 
     def close(self) -> None:
-        with self._process:
-            self._process.kill()
+        for process in self._processes:
+            with process:
+                process.kill()
 
-    def _send_command(self, *command: object) -> int:
-        """Return the reply to every command: the bytes that all links have delivered."""
-        assert self._process.stdout is not None
+    def _change_setting(self, *command: object) -> None:
+        self._settings.append(command)
+        for process in self._processes:
+            self._send_command(process, *command)
+
+    def _send_command(self, process: subprocess.Popen[str], *command: object) -> int:
+        """Return the reply to every command: the bytes that the process's links have delivered."""
+        assert process.stdout is not None
         with self._lock:
-            print(json.dumps(command), file=self._process.stdin, flush=True)
-            if not (reply := self._process.stdout.readline()):
+            print(json.dumps(command), file=process.stdin, flush=True)
+            if not (reply := process.stdout.readline()):
                 raise BlockfedError(f"the relay process exited during the command {command}")
         return int(reply)
