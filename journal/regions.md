@@ -79,9 +79,14 @@ take the staging memory from the sites that the round awaits. That follows from 
 - **The new scheduler exposed an old stall.** With the leader and a worker paused, a test of the 7 s limit measured
   7.03 s. The guess was a slower scheduler, but 16 seeds gave 3.3-7.3 s before the change and 3.5-7.0 s after it. A new
   leader offered its predecessor's routing although it knew one worker to be silent. Delaying that offer gives 3.5-5.3 s.
+- **A leader that was cut off for 2.8 s, and kept its term, voided a healthy group** (1 of 540 seeds, with a `worker_timeout`
+  of 1.5 s). After a slow etcd write, the workers now get one more timeout to register.
+- **A lost group was retired at once** if its workers shared a node name with another group's. Addresses are now compared.
 
 ## Limits
 
+- With disjoint `allowed_regions` and irregular attendance, the hold is the usual outcome, not the refusal: 18 sites, of which
+  about half took part in each round, had 78 `region_policy` holds and 2 refusals in 71 rounds.
 - A commit that is repeated after a failure sends the groups' sums again. Two sums of at least K sites can then differ by
   one update, which a root that kept both could compute. Replicas could already do so with two candidates.
 - With two regions, a root that knows its own sum can derive the other region's from the published step. The policy

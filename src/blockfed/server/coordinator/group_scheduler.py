@@ -75,7 +75,7 @@ class GroupScheduler:
         elif group.assignment:
             group.assignment_attempt_count = 0
             context.set_assignment(group, None)
-        elif group.is_active and has_fallback and now >= group.eligible_at + VOID_DELAY_SECONDS:
+        elif group.is_active and has_fallback and now >= self._compute_loss_time():
             self._start_step(self._deactivate_group)
 
     def start_due_batch(self, now: float, cutoff: float | None) -> bool:
@@ -135,6 +135,12 @@ class GroupScheduler:
         return (
             is_silent and seconds >= VOID_DELAY_SECONDS and self._context.has_fallback(self._group)
         )
+
+    def _compute_loss_time(self) -> float:
+        """If the leader itself was cut off, the workers get one timeout to register again."""
+        timeout = max(self._context.federation.cluster.worker_timeout_seconds, VOID_DELAY_SECONDS)
+        usual_time = self._group.eligible_at + VOID_DELAY_SECONDS
+        return max(usual_time, min(self._context.leadership.resumed_at, usual_time) + timeout)
 
     def _start_step(self, step: Callable[[], Awaitable[None]]) -> None:
         self._step = step

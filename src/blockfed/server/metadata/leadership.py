@@ -9,6 +9,7 @@ no change for the leader timeout takes over. Clocks decide only when that happen
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import threading
 import time
@@ -54,6 +55,7 @@ class Leadership:
         self.replica = record.replica
         self.epoch = record.epoch
         self.is_lost = False
+        self.resumed_at = -math.inf  # the end of the last write that had to wait for a quorum
         self._store = store
         self._timeout = timeout
         self._record = record
@@ -75,6 +77,7 @@ class Leadership:
         fenced = _add_fence(transaction, self._record, self._record)
         if fault := find_size_fault(fenced, MAX_KEY_PREFIX_BYTES):
             raise RequestError(ErrorCode.TOO_LARGE, f"etcd cannot store the change: its {fault}")
+        started_at = get_monotonic_time()
         try:
             return await run_on_loop(self._store_loop, self._write_serially(transaction))
         except BaseException:
@@ -82,6 +85,8 @@ class Leadership:
             self._requested.notify()
             raise
         finally:
+            if (now := get_monotonic_time()) - started_at > self._timeout / 2:
+                self.resumed_at = now
             self._changed.notify()
 
     async def end_term(self, transaction: Transaction, skipped_epoch_count: int) -> NoReturn:
