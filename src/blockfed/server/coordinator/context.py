@@ -175,7 +175,10 @@ class LeaderContext(LeaderTerm):
 
     def record_site_group(self, site: str, group: WorkerGroup) -> None:
         group.sites.add(site)
-        self.observations.sites[site].group_name = group.name or None
+        observation = self.observations.sites[site]
+        observation.group_name = group.name or None
+        if group.region and group.region not in observation.used_regions:
+            observation.used_regions += (group.region,)
 
     async def record_replica_regions(self) -> None:
         """A replica that does not answer keeps its last region."""

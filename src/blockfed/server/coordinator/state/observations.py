@@ -45,6 +45,7 @@ class SiteObservation:
     release: str | None = None  # as of that request
     first_seen_number: int | None = None  # as in `SiteActivity`
     group_name: str | None = None  # of its last transfer; None also for the default group
+    used_regions: tuple[str, ...] = ()  # of all of its transfers
     allowed_regions: tuple[str, ...] | None = None  # as of its last request for an upload
     telemetry: Telemetry | None = None
     contributions: tuple[Contribution, ...] = ()  # as in `SiteActivity`

@@ -49,8 +49,7 @@ def _may_have_sites(context: LeaderContext, region: str | None, block: str, coun
     def list_sites() -> Iterator[str]:
         for name in state_store.training_sites:
             observation = context.observations.sites[name]
-            last_region = _get_region(context, observation.group_name)
-            regions = observation.allowed_regions or (last_region or region,)
+            regions = observation.allowed_regions or observation.used_regions or (region,)
             modalities = state_store.sites[name].modalities
             if region in regions and block in context.layout.get_permitted_blocks(modalities):
                 yield name
@@ -73,6 +72,6 @@ def _collect_restrictions(
     return restrictions
 
 
-def _get_region(context: LeaderContext, group_name: str | None) -> str | None:
-    group = context.groups.get(group_name or "")
+def _get_region(context: LeaderContext, group_name: str) -> str | None:
+    group = context.groups.get(group_name)
     return group.region if group else None
