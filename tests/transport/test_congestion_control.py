@@ -1,11 +1,14 @@
+import asyncio
 import contextlib
 import socket
 import sys
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
 from blockfed.transport import sockets
+from blockfed.transport.links import full_links
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="needs TCP_CONGESTION")
 
@@ -111,3 +114,21 @@ def test_restart_switches_only_bbr_off_and_on(algorithm, expected_count):
 
         assert connection.getsockopt(*option, 16).rstrip(b"\0") == algorithm
         assert len(set(selected)) == expected_count
+
+
+@pytest.mark.parametrize(("loss_percent", "is_full"), [(1, False), (10, True)])
+def test_heavy_loss_disables_bbr_on_each_connection_to_that_node(
+    monkeypatch, loss_percent, is_full
+):
+    monkeypatch.setattr(full_links, "_full_until", {})
+    start = sockets.TcpStatistics(0.25, None, 0, 0, sent_bytes=10**9, retransmitted_bytes=0)
+    lossy = start._replace(sent_bytes=10**9 + 10**6, retransmitted_bytes=loss_percent * 10**4)
+
+    async def is_bbr_disabled(node, statistics):
+        stream = mock.Mock(**{"read_statistics.side_effect": [start, statistics]})
+        with full_links.disable_bbr_on_loss(stream, node):
+            return stream.disable_bbr.called
+
+    assert asyncio.run(is_bbr_disabled("worker-0", lossy)) is is_full
+    assert asyncio.run(is_bbr_disabled("worker-0", start)) is is_full
+    assert not asyncio.run(is_bbr_disabled("worker-1", start))

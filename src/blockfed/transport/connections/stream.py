@@ -38,6 +38,7 @@ from blockfed.transport.sockets import (
     configure_socket,
     read_tcp_statistics,
     restart_bandwidth_probing,
+    select_congestion_control,
 )
 
 READ_AHEAD_BYTES = 2048  # enough for a head and its message
@@ -223,6 +224,9 @@ class TlsStream:
 
     def read_statistics(self) -> TcpStatistics | None:
         return read_tcp_statistics(self._socket)
+
+    def disable_bbr(self) -> None:
+        select_congestion_control(self._socket)
 
     def restart_bandwidth_probing(self) -> None:
         restart_bandwidth_probing(self._socket)

@@ -17,6 +17,7 @@ from blockfed.transport.http.body import BodyReader, BodyWriter
 from blockfed.transport.http.heads import read_head
 from blockfed.transport.http.upload_progress import ProgressReporter
 from blockfed.transport.http.versioning import VERSION_HEADER, check_caller_version
+from blockfed.transport.links.full_links import disable_bbr_on_loss
 from blockfed.transport.links.tail_probing import restart_probing_on_drain
 
 logger = logging.getLogger(__name__)
@@ -115,7 +116,11 @@ class RequestHandler:
         request = framing.decode_message(endpoint.request_type, content)
         self._stream.is_low_priority = is_site and not is_site_call
         if isinstance(endpoint, Download):
-            with restart_probing_on_drain(self._stream):
+            is_node = self._peer.role in (Role.WORKER, Role.REPLICA)
+            with (
+                disable_bbr_on_loss(self._stream, self._peer.name) if is_node else nullcontext(),
+                restart_probing_on_drain(self._stream),
+            ):
                 await self._send_frames(endpoint, handler(self._peer, request))
             return None
         reader = framing.BodyFrameReader(body, is_download=False)
