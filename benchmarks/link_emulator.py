@@ -18,7 +18,7 @@ import time
 from collections import deque
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
-ADDRESSES = ("10.77.0.1", "10.77.0.2")  # of the server and the site
+ADDRESSES = ("192.0.2.1", "192.0.2.2")  # of the server and the site
 QUEUE_SECONDS = 0.1
 MTU_BYTES = 1500
 
