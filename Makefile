@@ -1,7 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
 
-.PHONY: demo docs test lint
+.PHONY: demo docs test pytest lint
 
 demo: .venv/installed
 	$(BIN)/blockfed demo
@@ -9,8 +9,12 @@ demo: .venv/installed
 docs: .venv/installed
 	$(BIN)/sphinx-build --fail-on-warning --fresh-env --conf-dir docs . build/docs
 
-test: lint
-	$(BIN)/pytest --numprocesses $$(( ($$(getconf _NPROCESSORS_ONLN) + 2) / 3 ))
+test: .venv/installed
+	$(MAKE) --no-print-directory --jobs 2 lint pytest
+
+# Half as many processes as cores, because a test with a cluster starts several more.
+pytest: .venv/installed
+	$(BIN)/pytest --dist worksteal --numprocesses $$(( ($$(getconf _NPROCESSORS_ONLN) + 1) / 2 ))
 
 lint: .venv/installed
 	$(BIN)/ruff check .

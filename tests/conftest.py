@@ -9,10 +9,35 @@ import pytest
 # On a busy machine, a thread pool makes the tests' tiny operations many times slower.
 os.environ["OMP_NUM_THREADS"] = "1"
 
+# Each takes 90 s or more, so a late start would delay the end of a parallel run.
+SLOWEST_MODULES = (
+    "tests/faults/test_endurance.py",
+    "tests/faults/test_mixed_run.py",
+    "tests/docs/test_tutorial.py",
+    "tests/docs/test_site.py",
+    "tests/compatibility/test_masked_upgrade.py",
+)
+
 
 def pytest_configure(config):
     """With PYTHONDONTWRITEBYTECODE, as in many containers, each node would compile the source."""
     compileall.compile_dir(config.rootpath / "src", quiet=2)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Move each of `SLOWEST_MODULES` near the start of a different xdist worker's queue.
+
+    `--dist worksteal` first gives each worker an equal, contiguous slice of `items`.
+    """
+    if not hasattr(config, "workerinput"):
+        return
+    worker_count, item_count = config.workerinput["workercount"], len(items)
+    slow_items = [item for item in items if item.nodeid.startswith(SLOWEST_MODULES)]
+    items[:] = [item for item in items if not item.nodeid.startswith(SLOWEST_MODULES)]
+    for module_index, module_path in enumerate(SLOWEST_MODULES):
+        start = module_index % worker_count * item_count // worker_count
+        items[start:start] = [item for item in slow_items if item.nodeid.startswith(module_path)]
 
 
 def pytest_collection_finish():
