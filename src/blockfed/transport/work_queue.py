@@ -1,6 +1,9 @@
 """The items that one transfer has for each worker, and their move away from a straggler.
 
 See journal/work-stealing.md.
+
+A site that is left waiting for one worker sends or fetches the remaining chunks at their
+alternates. In a batch, the owner adds one partial sum from each of them.
 """
 
 import contextlib

@@ -1,4 +1,8 @@
-"""The control loops of one worker group. It runs one step at a time: assign, or fold a batch."""
+"""The control loops of one worker group. It runs one step at a time: assign, or fold a batch.
+
+A group without a worker is voided while another one serves, and its sites move. A cut link between
+groups moves the roots. See journal/regions.md.
+"""
 
 import asyncio
 import contextlib

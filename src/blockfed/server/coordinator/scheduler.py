@@ -1,4 +1,7 @@
-"""The leader's control loops. The groups' steps run concurrently, and a commit is a barrier."""
+"""The leader's control loops. The groups' steps run concurrently, and a commit is a barrier.
+
+A commit is abandoned if a pause, a setting or a revocation has affected the round since its cutoff.
+"""
 
 import asyncio
 import contextlib

@@ -1,4 +1,9 @@
-"""Discards a group's batches, because an accumulator cannot drop one update."""
+"""Discards a group's batches, because an accumulator cannot drop one update.
+
+One more record in the round's batches discards one group's accumulators, and its sites resend.
+Machines back each other up in pairs, so this takes the loss of both machines of a pair, or the
+refusal of an accepted update.
+"""
 
 import logging
 from collections.abc import Collection, Mapping

@@ -2,6 +2,11 @@
 
 Raft assumes that a voter never forgets. etcd does not check this, so a member with an empty or
 outdated disk could form a majority that lacks acknowledged writes. Such a member must rejoin.
+
+A replica with an old or empty disk rejoins etcd as a learner, and copies the retained versions
+before it votes. So does one that has seen another copy of a disk than the majority, which a random
+marker of each start reveals, but only after an accepted loss: until then it is a witness. A
+placeholder keeps etcd's quorum at a majority of all replicas.
 """
 
 from collections import Counter

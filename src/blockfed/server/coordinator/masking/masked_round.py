@@ -1,4 +1,20 @@
-"""The leader's part of secure aggregation. See journal/sealed-round.md."""
+"""The leader's part of secure aggregation. See journal/sealed-round.md.
+
+The steps differ from those of a plaintext round as follows:
+
+- Declare: A plaintext update gets no grant. The envelope must match the declaration, and the mask
+  service checks it now, before its batch, and before the seal.
+- Fold: Workers add modulo 2^32, without weights. A sum is wide if all of its terms are.
+- Record: The batch includes the envelopes.
+- Seal: One more record in the round's batches makes their updates its final members. A round in
+  which no block can advance is not sealed.
+- Release: The mask service seals the same members.
+- Finalize: Workers download each chunk's mask sum, subtract it and check the mean.
+
+Staging, backups, compaction, work stealing and replay are shared, and there are no early votes. All
+updates share one scale, which etcd stores. Before the seal, a resend needs the mask service, so
+each of a round's first three outages of it restarts the voided sites' extension.
+"""
 
 import asyncio
 import contextlib

@@ -1,4 +1,8 @@
-"""Keeps each chunk of a persisted update on enough machines, while machines come and go."""
+"""Keeps each chunk of a persisted update on enough machines, while machines come and go.
+
+After each change of the workers, the leader has them copy every persisted chunk that is on one
+machine only, or only on two whose loss voids the round. A drain waits for that.
+"""
 
 import asyncio
 import logging

@@ -1,6 +1,10 @@
 """Submits a persisted update for its absent site, whenever the open round lacks it.
 
 It is admitted, validated and folded like any other upload. Only the source of its chunks differs.
+
+A site that exits before its update is final first sends it to the disks of the owners and of their
+mirrors. With four or more machines, a mirror is outside the owner's backup pair. No step of a round
+waits for these disks.
 """
 
 import asyncio

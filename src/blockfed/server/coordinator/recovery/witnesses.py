@@ -1,4 +1,10 @@
-"""Issues attestations, and verifies those that workers, sites and other replicas return."""
+"""Issues attestations, and verifies those that workers, sites and other replicas return.
+
+The leader signs the latest version, the first number after any loss, the number of actions, the
+last one's digest and each etcd disk's generation. Workers and sites store and return that
+attestation. A disk below it does not start without the absent replicas, and a history that lacks
+its version or actions suspends the service.
+"""
 
 from collections import deque
 from collections.abc import Collection, Sequence

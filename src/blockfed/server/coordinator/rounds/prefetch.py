@@ -1,6 +1,9 @@
 """Has the replicas store blocks while uploads continue. See journal/early-votes.md.
 
 The votes are discarded. The commit's own vote then copies only the blocks that have changed since.
+
+The replicas store a block once all of its sites are accepted, and every changed block in the last
+16 s before the deadline (for 2.4 GB; never below 300 MB). There are no early votes across regions.
 """
 
 import asyncio

@@ -3,6 +3,9 @@
 A worker that stops answering is first a suspect, and lost after `worker_timeout`. A suspect's
 chunks move, but nothing that only it holds is given up, and one answer ends the suspicion.
 See journal/failure-policy.md.
+
+A slow or partly reachable worker is suspended. Its chunks spread over the others, which copy the
+accumulators from its backup. A suspicion never voids a round.
 """
 
 import math

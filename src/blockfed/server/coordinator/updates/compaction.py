@@ -3,6 +3,10 @@
 Workers replace the uploads' chunks with their weighted sums, which needs no transfer. This changes
 only soft state: a batch still validates each update, and the sites resend if it cannot use a sum.
 The sums outlive a leader and an assignment; see journal/compaction-recovery.md.
+
+It runs while uploads wait for staging memory, on complete uploads of at least the size of 8 in
+float32. Sites resend only a lost worker's chunks. If a member is refused or does not resend, the
+others send their whole updates again.
 """
 
 import logging

@@ -8,6 +8,10 @@ Uploads wait in cohorts: first the accepted and persisted updates, then those of
 first. Rare blocks and transfer times order only the members of a cohort, so that none starves.
 
 The accounts are running totals, so a pass costs only the uploads that changed or are admitted.
+
+Rare blocks rank a round ahead, and longer transfers go first. Staging is keyed by upload, not by
+round, so an upload resumes after a crash and carries over a deadline. If the loss of a worker or a
+disk leaves less space than was granted, the newest stalled uploads start again later.
 """
 
 import bisect

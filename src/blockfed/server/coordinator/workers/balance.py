@@ -2,6 +2,9 @@
 
 Every site needs every worker, so a phase lasts as long as on the slowest machine. A saturated
 machine serves at its own speed. The others serve in proportion to their shares, which they keep.
+
+If the slowest machine delays a version's download by over 10%, chunks move once no update is in
+progress.
 """
 
 import operator
