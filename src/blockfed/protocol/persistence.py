@@ -1,4 +1,10 @@
-"""How a site that is about to exit leaves its update with the cluster, which can then replay it."""
+"""How a site that is about to exit leaves its update with the cluster, which can then replay it.
+
+Before a site exits without a final state, it repeats `/v1/update/persist` until `is_durable`: it
+sends every chunk by the `plan` to `/v1/persisted/put`, and then reports the `completion`. After
+`is_waiting`, it asks again at once. A plan with a new upload ID means that it must send every chunk
+again.
+"""
 
 from typing import Annotated
 

@@ -1,4 +1,10 @@
-"""How a client learns the regions, and tells the coordinator which of them to use."""
+"""How a client learns the regions, and tells the coordinator which of them to use.
+
+If the profile or an offer has `region_names`, a site times empty requests to `/v1/chunks` of each
+region. It then adds `regions` to `/v1/version`, `/v1/update` and `/v1/update/persist`: the
+reachable ones as `preferred`, the nearest first, and any restriction as `allowed`. It checks each
+plan's `region` before it sends a chunk.
+"""
 
 from typing import Annotated
 

@@ -1,4 +1,10 @@
-"""What a site exchanges with the coordinator and the workers."""
+"""What a site exchanges with the coordinator and the workers.
+
+A request that waits is answered within 5 s (`/v1/leader`: 60 s) and is then sent again. Above 1,000
+sites, each version offer recommends a longer `poll_seconds`, 1 s for every 200 sites up to 120 s,
+which the site sends in its later requests. Its timeout is 1.6 times that. An accepted update's
+status then has an empty `offer`, which replaces a second poll for the next version.
+"""
 
 from collections.abc import Sequence
 from enum import StrEnum

@@ -1,4 +1,10 @@
-"""Calls to whichever replica leads, retried through outages."""
+"""Calls to whichever replica leads, retried through outages.
+
+If a replica has named the leader and the connection to it fails, the client sends its calls to
+`/v1/relay` of a replica that answers `not_leader`. That replica follows a change of leader, and
+answers `no_quorum` once it knows none. The client tries the leader again after 60 s. `/v1/join` is
+not relayed.
+"""
 
 import asyncio
 import contextlib
