@@ -1,4 +1,8 @@
-"""Socket options, and what a fork does to sockets. journal/transport.md has the options' gains."""
+"""Socket options, and what a fork does to sockets. journal/transport.md has the options' gains.
+
+TCP keep-alive starts after 60 s. On Linux, the kernel receive buffer is 2.4 MB per connection,
+autotuned up to `net.ipv4.tcp_rmem`.
+"""
 
 import contextlib
 import os

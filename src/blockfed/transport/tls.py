@@ -1,4 +1,8 @@
-"""Credentials on disk, the identity in a certificate, and the TLS context built from them."""
+"""Credentials on disk, the identity in a certificate, and the TLS context built from them.
+
+In a certificate's subject, `OU` is the role, `CN` the name, and `serialNumber` the credential ID,
+which survives renewals.
+"""
 
 import contextlib
 import ssl

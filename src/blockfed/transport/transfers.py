@@ -1,4 +1,14 @@
-"""Schedules the streams of an upload or a download. See journal/links.md."""
+"""Schedules the streams of an upload or a download. See journal/links.md.
+
+By kind of path:
+
+- Short. Streams: One for each worker, up to 8. Congestion control on Linux: CUBIC, or Reno if that
+  is forbidden.
+- Long: a round trip above 5 ms, or a proxy. Streams: 8, or 4 if a relay sends and the round trip is
+  below 110 ms. The count doubles up to 16 while that gains 15% and builds no queue. A worker
+  accepts 8. Congestion control on Linux: Above 5 ms, BBR if it is allowed. After 3% of loss between
+  two servers, they use CUBIC.
+"""
 
 import asyncio
 import math

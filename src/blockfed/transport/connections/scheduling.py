@@ -1,4 +1,8 @@
-"""How the sites' requests take turns on the event loop."""
+"""How the sites' requests take turns on the event loop.
+
+Sites take turns of about one chunk. Traffic between nodes waits for no site; its handshakes offer
+`blockfed-priority` through ALPN.
+"""
 
 import asyncio
 from collections import deque

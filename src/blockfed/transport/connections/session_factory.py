@@ -1,4 +1,8 @@
-"""Selects the fastest kind of TLS session that works with the installed pyOpenSSL."""
+"""Selects the fastest kind of TLS session that works with the installed pyOpenSSL.
+
+A C extension encrypts or decrypts each frame without the GIL. Without it, or if pyOpenSSL's private
+bindings change, slower Python code runs.
+"""
 
 import logging
 import socket

@@ -1,4 +1,14 @@
-"""One event loop's connections, and the discovery of a limit on them. See journal/links.md."""
+"""One event loop's connections, and the discovery of a limit on them. See journal/links.md.
+
+A client detects a firewall's connection limit: when a new connection fails or is silent for about 3
+s, it tries a server that answered recently. If that fails too, requests wait in order for the
+connections that work. From a limit of 3, transfers leave one for calls. The limit expires after 30
+s, and each confirmed rediscovery doubles that time, up to an hour.
+
+An idle connection is closed for any waiting request, and otherwise after 30 s (more above 1,000
+sites), or 2 s under a limit. A long poll is closed for a waiting transfer after 0.25 s, and for a
+call after up to 4 s more. It is then sent again.
+"""
 
 import asyncio
 import math

@@ -1,4 +1,9 @@
-"""The client's side of an upload's body."""
+"""The client's side of an upload's body.
+
+An upload sends `Expect: 100-continue`. A site's JSON, and on a long path 256 KiB of frames, precede
+that reply. A site's upload sends `Prefer: processing`. While bytes arrive, a `102 Processing` every
+2 s restarts its timeout.
+"""
 
 from collections.abc import AsyncIterable, Iterator
 from contextlib import contextmanager
