@@ -1,4 +1,18 @@
-"""The keys and values in etcd."""
+"""The keys and values in etcd.
+
+Each key has a JSON value:
+
+- `leader`, `incarnations/`: The leader and its epoch, and each replica's process
+- `state`: Feature level, latest version, deadline, settings, retention, leases and revocations
+- `batches/`, `placement`: The open round's batches, and each chunk's owner and backup
+- `acceptances/`, `persisted/`, `refusals/`: Updates that a void discarded, that workers persist, or
+  that were refused in the last 1,000 rounds
+- `sites/`, `multipliers/`, `budgets/`: Each site's registration, lowered weights and privacy
+  charges
+- `actions/`, `evaluations/`: Entries for the next ledger
+- `version-loss`: The highest committed version that the history lacks. It suspends the service.
+- `observations/`: The dashboard's data
+"""
 
 from collections.abc import Container, Iterable
 from typing import Annotated, Literal, Self

@@ -1,4 +1,13 @@
-"""The format of a pack: an immutable file of steps and small chunks. See docs/storage.md."""
+"""The format of a pack: an immutable file of steps and small chunks.
+
+A pack is deleted with its last needed payload, and rewritten if under half of it stays needed. Its
+parts are little-endian, with these sizes in bytes:
+
+- Header: The index's digest (32) and entry count (4)
+- Index entry: The payload's digest (32) and size (4). For a step, and otherwise zeros: its
+  encoding's frame code (1), and the digests of its base (32) and result (32).
+- Payloads: In the index's order, each at a multiple of 16
+"""
 
 import os
 import struct

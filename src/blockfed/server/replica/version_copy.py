@@ -1,6 +1,11 @@
 """Brings the chunks of one version onto this replica's disk, as steps or whole.
 
 A revision that is stored whole is a snapshot. See journal/packs.md for the choices.
+
+A chain has at most 8 steps, of at most about the chunk's size together: 7 with int4, 3 with int8,
+and 1 if lossless. Chunks take turns to get their snapshot, after the commit. A version that
+outlasts the recent ones is stored whole. Damage to a chain affects its later revisions, until the
+replica has copied the first of them from a peer.
 """
 
 import asyncio
