@@ -1,4 +1,12 @@
-"""Detects a full, failing or slow disk, from a process's own accesses and from a periodic probe."""
+"""Detects a full, failing or slow disk, from a process's own accesses and from a periodic probe.
+
+Every server process writes and syncs 64 KiB each 5 s. An error, a sync of over 5 s, or six in a row
+of over 0.4 s raise an alert and make the process unhealthy.
+
+A worker loses its chunks if its disk returns an error, stages less than 5 MB/s for 3 s, or blocks a
+write of a persisted update for 10 s. It returns once the probe succeeds and staging has had no
+fault for 15 s. That time quadruples with each repetition, up to 10 minutes.
+"""
 
 import asyncio
 import logging

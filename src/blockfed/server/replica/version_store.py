@@ -2,6 +2,9 @@
 
 The chunk store keeps the steps that rebuild those chunks. Other steps only save bytes in downloads:
 a recent lossy one is stored, and an exact one is recomputed from the revisions that it connects.
+
+While a retained version's record is unreadable, each replica keeps all chunks that it had when it
+noticed that, or at its last start: they may be that version's.
 """
 
 import asyncio
