@@ -148,3 +148,21 @@ So the first change alone would have traded stability for time: a healthy coordi
 
 Five of the six **miss** the target of 5 s plus the resend. One traced run at scale 0.03, with 4 workers, did not reproduce the worker's
 delay: it was a suspect after 3.2 s, and batches resumed after 4.1 s. The cause at full size is not traced.
+
+## Time that one lost machine adds
+
+`python benchmarks/fault_machine_loss.py --repeats 8` has 24 sites upload at once. When 20-70% are
+accepted, those go offline and one node fails. All 1,728 updates were counted. These are the seconds
+added to a healthy round's median of 6.7 s, on an AMD EPYC virtual machine with 32 cores and up to five runnable
+processes for each. The model is 6 MB, so resending takes almost no time.
+
+| Lost node | Median | Maximum |
+|---|---|---|
+| Worker, killed | -0.3 | 3.0 |
+| Worker, paused (silent, like a power loss) | 4.8 | 7.2 |
+| Worker, partitioned | 3.5 | 7.0 |
+| Leader, killed | 4.0 | 5.6 |
+| Leader, paused | 4.1 | 14.6 |
+| Leader, partitioned | 5.5 | 7.2 |
+| Follower, paused | 0.9 | 7.7 |
+| Leader and a worker, paused | 6.9 | 12.8 |

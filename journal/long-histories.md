@@ -50,3 +50,10 @@ The spread within one length exceeds the differences between lengths. The slow r
 killed replica also led etcd. The earlier code was not run with 52,560 versions.
 
 In the fault runs of release 0.1.0, with 1,500-2,200 versions, an erased replica caught up within 34 s.
+
+## Resources over a year
+
+Over 1,200 rounds with one aborted upload each, chunk bytes and open files stayed constant. Memory is not strictly flat: in a
+year of rounds, a replica gains 1.7 MB and a leader about 29 MB. Manifests and ledgers are kept forever: 3.4 kB per round with
+three contributors. With a year's 52,560 versions, a takeover took 6 s, and an erased replica voted after 11 s
+(`python -m benchmarks.long_history`, on an overloaded 32-core virtual machine).

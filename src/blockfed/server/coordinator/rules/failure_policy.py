@@ -6,6 +6,13 @@ See journal/failure-policy.md.
 
 A slow or partly reachable worker is suspended. Its chunks spread over the others, which copy the
 accumulators from its backup. A suspicion never voids a round.
+
+- A worker crashes repeatedly: From its third restart, each within 20 minutes of the last (3 after a
+  drain), it is suspended if uploads are staged: for twice the time between its last two starts,
+  from 30 s to 10 minutes.
+- Two worker machines cannot reach each other: The one that has failed with more machines is
+  suspended, for 20 s and then four times as long each time, up to 10 minutes.
+- A worker is suspended once its delays or pauses add up to 8 s, or a step takes 20 s.
 """
 
 import math
