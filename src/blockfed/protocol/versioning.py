@@ -1,4 +1,4 @@
-"""The release and the protocol version of this code. docs/upgrading.md has the rules."""
+"""The release and the protocol version of this code. CONTRIBUTING.md has the rules."""
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 
