@@ -94,6 +94,6 @@ because it halves the leader's open files. It delays a fetch by one round trip a
 ## Separate keys for replaced keys: not built
 
 Each site's record already has its own etcd key. Only replaced keys and revocations share the `state` value, which each commit rewrites. Without them it has
-about 1 kB. After 10,000 renewals it has 941 kB, which take 2.8 ms to encode and 6.9 ms to decode: 0.3 µs for each site and commit.
-So splitting it gains nothing for a round. It would lift the limit of 10,000 sites and the known issue of a second rotation, but it changes how followers learn of
+about 1 kB. After 10,000 renewals it has 941 kB, which take 2.8 ms to encode and 6.9 ms to decode. Each replica polls it four times a second, so that decoding then takes 3% of a core.
+Splitting it would gain nothing in the benchmark, and about that much after every site has renewed. It would lift the limit of 10,000 sites and the known issue of a second rotation, but it changes how followers learn of
 revocations, and backups and restores, and workers would still get the whole list.
