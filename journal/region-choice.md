@@ -27,12 +27,12 @@ On emulated links with real TCP, no site sent or received 0.05 M across regions 
 
 **The prediction is weak when attendance varies.** An independent run had 6 sites restricted to one region, 6 to another and 6 unrestricted, about half of them
 in each round. In 71 rounds, 78 blocks were held as `region_policy`, and only 2 updates were refused. So one or two sites can hold a block for all.
-A reduction in two steps would avoid most holds: first add unrestricted sums inside one region, until that sum has K sites and may leave. It is not built.
+Without masking, two small restricted sums can meet only if a third region's sum first raises one of them to K sites. That reduction in two steps is not built.
 
 ## What failed
 
 - **An upload moved between two fallbacks without end.** With no preferred region active, the leader took the least loaded group at each request,
-  and the upload itself was part of the load. One site waited 15 s, until its next ranking. The first guess was a timeout at the site. The scripted case
+  and the upload itself was part of the load. One site waited 14 s, until its next ranking. The first guess was a timeout at the site. The scripted case
   passed again after an unrelated change, and the bug was found only by returning to the failing commit. An upload now moves only to a preferred region.
 - **A masked round was sealed with a region that was already down.** Its exited members could not resend, so all of their blocks were held. The leader now has every
   worker answer beside the last check of the envelopes. A loss between the seal and the vote still holds the blocks of members that cannot resend.

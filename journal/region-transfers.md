@@ -24,6 +24,7 @@ bytes are more reliable than seconds.
 | One stream for each pair of workers | 3.4 M | 4.8 | 2.9-3.5 |
 | Up to 32 streams from a process to a region, BBR | 3.4 M | 4.0 | 2.0-2.4 |
 | The same with CUBIC | 3.4 M | 5.9 | 4.1-4.6 |
+| **BBR, and CUBIC after 3% of loss** | 3.4 M | 4.5 | 2.0-3.2 |
 
 `tuvara-global` with 60 sites and M = 48 MB sent 3.0 M through the simulator's relay.
 
@@ -36,8 +37,13 @@ bytes are more reliable than seconds.
 | BBR | 4.2 M | About 55; the second round was stopped after 50 | Two terms ended without an etcd leader, and six streams made no progress for 6 s |
 | BBR, one stream for each pair | 3.7 and 3.4 M | 35, 36 | One term ended, and one worker was suspected |
 | CUBIC | 3.4 M | 35, 41 | None |
+| **BBR, and CUBIC after 3% of loss** | 3.4 M | 31, 32, 32 | None |
 
 At 10 Mbit/s with BBR, a model of 80 MB did not finish its first round in a run of five minutes. The first guess was too many streams, but one stream failed too.
+BBR ignores loss, so it overflows a queue that is shorter than the round trip, and heartbeats share that queue. CUBIC alone was 2 s slower on the fast link, probably from its slow start after each pause.
+With the switch in `transport/links/full_links.py`, the rounds at 10 Mbit/s took 51 and 46 s without a fault; their bytes need 36 s. In the two runs with BBR and 32 streams, the limit also applied during the set-up.
+
+A site that waits for a chunk in flight may ask an alternate, which reads it from a remote replica. That added 0.06-0.07 M in two of the seven rounds without a fault.
 
 ## Timeouts
 
