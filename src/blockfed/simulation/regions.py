@@ -10,7 +10,7 @@ from blockfed.testing import LocalCluster
 
 ROLE_REGIONS = ("leader", "follower")  # the leader's, and the first other one
 LOSS_ROUND_INDEX = 1  # the round before it opens the connections, and late sites count in the next
-SITES_PER_RELAY_PROCESS = 500  # each takes up to 30 threads and open files there
+SITES_PER_RELAY_PROCESS = 200  # their handshakes can saturate its core
 # A replica outside the majority may still be copying a version that every site holds.
 IDLE_INTERVAL_SECONDS = 1
 MAX_IDLE_BYTES = 256 << 10  # in that interval
@@ -26,8 +26,7 @@ class LocalRegions:
         """Return, by site index, the ports that replace the advertised ones."""
         cluster, site_ports = self.cluster, {}
         for start in range(0, len(sites), SITES_PER_RELAY_PROCESS):
-            if start:
-                cluster.add_relay_process()
+            cluster.add_relay_process()  # the first one must not delay the servers' heartbeats
             ports = {name: cluster.add_site_routes(name) for name in cluster.region_names}
             for site in sites[start : start + SITES_PER_RELAY_PROCESS]:
                 site_ports[site.index] = ports[str(site.region)]

@@ -5,22 +5,21 @@ bytes, closes included, arrive after the partition ends, as TCP's retransmission
 between regions are counted, delayed and limited in rate.
 """
 
+import asyncio
 import contextlib
 import json
-import math
 import os
 import re
 import resource
-import select
 import signal
 import socket
 import struct
 import sys
 import threading
 import time
-from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -31,6 +30,7 @@ READ_BYTES = 1 << 20
 LINK_READ_BYTES = 1 << 18  # 2 ms at 1 Gbit/s, for which a message may wait behind each transfer
 LINK_QUEUE_SECONDS = 0.005  # keeps a link busy while a sender's thread waits for a core
 POLL_INTERVAL_SECONDS = 0.02
+BLOCKED_POLL_SECONDS = 0.2  # TCP's shortest retransmission timeout
 # From linux/netlink.h, linux/sock_diag.h and linux/inet_diag.h.
 NETLINK_SOCK_DIAG = 4
 NLM_F_REQUEST = 1
@@ -47,46 +47,45 @@ class Connection:
 
 
 class Link:
-    """One direction between two regions. All of its connections share the rate."""
+    """One direction between two regions. Its connections share the rate."""
 
     def __init__(self, delay_seconds: float, bytes_per_second: float) -> None:
         self.byte_count = 0
         self._delay_seconds = delay_seconds
         self._bytes_per_second = bytes_per_second
         self._idle_at = 0.0
-        self._lock = threading.Lock()
 
-    def receive_bytes(self, source: socket.socket) -> Iterator[bytes]:
-        """Yield what `source` sends, at the time at which it leaves the link."""
-        in_flight: deque[tuple[float, bytes]] = deque()  # with the time of arrival
-        poller, readable_at = select.poll(), 0.0
-        poller.register(source, select.POLLIN)
-        while True:
+    async def forward_bytes(
+        self, source: socket.socket, sink: socket.socket, is_blocked: Callable[[], bool]
+    ) -> None:
+        in_flight: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()  # with the time of arrival
+        reader, content = asyncio.create_task(self._read_bytes(source, in_flight)), None
+        with contextlib.suppress(OSError):
+            while content != b"":
+                arrives_at, content = await in_flight.get()
+                await asyncio.sleep(arrives_at - time.monotonic())
+                while is_blocked():
+                    await asyncio.sleep(BLOCKED_POLL_SECONDS)
+                await asyncio.get_running_loop().sock_sendall(sink, content)
+                self.byte_count += len(content)
+        reader.cancel()
+        await asyncio.wait([reader])
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_WR)
+
+    async def _read_bytes(
+        self, source: socket.socket, in_flight: asyncio.Queue[tuple[float, bytes]]
+    ) -> None:
+        content = None
+        while content != b"":
+            try:
+                content = await asyncio.get_running_loop().sock_recv(source, LINK_READ_BYTES)
+            except OSError:
+                content = b""
             now = time.monotonic()
-            if in_flight and in_flight[0][0] <= now:
-                if not (content := in_flight.popleft()[1]):
-                    return
-                yield content
-                with self._lock:
-                    self.byte_count += len(content)
-            elif in_flight and readable_at > now:
-                time.sleep(min(readable_at, in_flight[0][0]) - now)
-            elif poller.poll(1000 * (in_flight[0][0] - now) if in_flight else None):
-                content = next(receive_bytes(source, LINK_READ_BYTES), b"")
-                sent_at = self._reserve_time(len(content))
-                in_flight.append((sent_at + self._delay_seconds, content))
-                readable_at = sent_at - LINK_QUEUE_SECONDS if content else math.inf
-
-    def _reserve_time(self, size: int) -> float:
-        with self._lock:
-            self._idle_at = max(self._idle_at, time.monotonic()) + size / self._bytes_per_second
-            return self._idle_at
-
-
-def receive_bytes(source: socket.socket, max_size: int = READ_BYTES) -> Iterator[bytes]:
-    with contextlib.suppress(OSError):
-        while content := source.recv(max_size):
-            yield content
+            self._idle_at = max(self._idle_at, now) + len(content) / self._bytes_per_second
+            in_flight.put_nowait((self._idle_at + self._delay_seconds, content))
+            await asyncio.sleep(self._idle_at - LINK_QUEUE_SECONDS - now)
 
 
 class Firewall:
@@ -96,6 +95,9 @@ class Firewall:
         self.pids: dict[str, int] = {}
         self.regions: dict[str, str] = {}  # by node
         self.links: dict[tuple[str | None, ...], Link] = {}  # by sending and receiving region
+        # With threads, the connections of 4,000 sites would exhaust a machine's process IDs.
+        self.link_loop = asyncio.new_event_loop()
+        start_thread(self.link_loop.run_forever)
         self._blocked_links: set[tuple[str, ...]] = set()
         self._changed = threading.Condition()
         self._owners: dict[str, str] = {}
@@ -126,6 +128,9 @@ class Firewall:
         link = (connection.source, connection.destination)[:: -1 if is_reply else 1]
         with self._changed:
             self._changed.wait_for(lambda: link not in self._blocked_links)
+
+    def is_blocked(self, sender: str | None, receiver: str | None) -> bool:
+        return (sender, receiver) in self._blocked_links
 
     def find_link(self, connection: Connection, is_reply: bool) -> Link | None:
         if not self.links:
@@ -198,6 +203,7 @@ class Route:
         source: str | None,
     ) -> None:
         self._source = source
+        self._transfers: set[object] = set()  # an event loop has only weak references to its tasks
         self._firewall = firewall
         self._node = node
         self._advertised_port = advertised_port
@@ -225,16 +231,36 @@ class Route:
                 return
             for endpoint in (caller, callee):
                 endpoint.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if link := self._firewall.find_link(connection, is_reply=False):
+                forward = self._forward_over_links(caller.dup(), callee.dup(), connection, link)
+                self._transfers.add(
+                    transfer := asyncio.run_coroutine_threadsafe(forward, self._firewall.link_loop)
+                )
+                transfer.add_done_callback(self._transfers.discard)
+                return
             reply_thread = start_thread(self._forward_bytes, callee, caller, connection, True)
             self._forward_bytes(caller, callee, connection, False)
             reply_thread.join()
 
+    async def _forward_over_links(
+        self, caller: socket.socket, callee: socket.socket, connection: Connection, link: Link
+    ) -> None:
+        reply_link = self._firewall.find_link(connection, is_reply=True)
+        assert reply_link is not None
+        is_blocked, ends = self._firewall.is_blocked, (connection.source, connection.destination)
+        with caller, callee:
+            caller.setblocking(False)
+            callee.setblocking(False)
+            await asyncio.gather(
+                link.forward_bytes(caller, callee, partial(is_blocked, *ends)),
+                reply_link.forward_bytes(callee, caller, partial(is_blocked, *ends[::-1])),
+            )
+
     def _forward_bytes(
         self, source: socket.socket, sink: socket.socket, connection: Connection, is_reply: bool
     ) -> None:
-        link = self._firewall.find_link(connection, is_reply)
         with contextlib.suppress(OSError):
-            for content in link.receive_bytes(source) if link else receive_bytes(source):
+            while content := source.recv(READ_BYTES):
                 self._firewall.wait_until_open(connection, is_reply)
                 sink.sendall(content)
         self._firewall.wait_until_open(connection, is_reply)
