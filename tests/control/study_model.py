@@ -133,9 +133,8 @@ class Study(contextlib.ExitStack):
         self.operator.resume_rounds(TIMEOUT)
         self._accepted_updates, self._stale_base, self.versions = {}, None, {}
         with Client(self._sites["reader"]) as client:
-            self._record_version(
-                client.wait_for_version(highest_number + 1, timeout=TIMEOUT).number
-            )
+            number = client.wait_for_version(highest_number + 1, timeout=TIMEOUT).number
+        self._record_version(number, is_restored=True)
 
     def evaluate_version(self, number):
         self.operator.request_evaluation(number, TIMEOUT)
@@ -182,8 +181,9 @@ class Study(contextlib.ExitStack):
         self._accepted_updates = {}
         self._record_version(number)
 
-    def _record_version(self, number):
-        self.number, self._committed_rate = number, self._rate
+    def _record_version(self, number, is_restored=False):
+        self.number = number
+        self._committed_rate = self._committed_rate if is_restored else self._rate
         self.versions[number] = dict(self._values), self._round_counts.copy()
         self.check_version()
 
