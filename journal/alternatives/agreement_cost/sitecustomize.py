@@ -25,8 +25,13 @@ if {"worker", "--multiprocessing-fork"} & set(sys.orig_argv):
 
     async def time_cosines(*arguments):
         started_at = time.thread_time()
-        reply = await measure_agreement(*arguments)
-        seconds[1] += time.thread_time() - started_at  # includes any task that ran meanwhile
+        coroutine = measure_agreement(*arguments)
+        try:
+            while True:  # so that no other task runs meanwhile
+                coroutine.send(None)
+        except StopIteration as stop:
+            reply = stop.value
+        seconds[1] += time.thread_time() - started_at
         with open(os.environ["AGREEMENT_COST_LOG"], "a") as file:
             print(os.getpid(), *seconds, time.process_time() - sum(start_times), file=file)
         return reply

@@ -12,7 +12,7 @@ import numpy as np
 from numpy.random import Generator, default_rng  # a lazy import would block the first upload
 from numpy.typing import NDArray
 
-from blockfed.codec.kernels import Values, decode_values, view_values
+from blockfed.codec.kernels import Values, fold_payloads, view_values
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind
@@ -44,6 +44,7 @@ class SampleStore:
         self._layout, self._state = layout, state
         self._updates = defaultdict[str, dict[str, _UpdateSamples]](dict)  # by site and update ID
         self._sample_count = self._measurement_count = 0
+        self._buffer = np.empty(0, np.float32)  # reused, to avoid page faults
         self._selections: dict[tuple[int, str], frozenset[int]] = {}
         self._coordinates: dict[tuple[int, int], NDArray[np.intp]] = {}
 
@@ -55,8 +56,7 @@ class SampleStore:
         if chunk.index not in update.selected_indexes or self._sample_count >= MAX_SAMPLE_COUNT:
             return
         try:
-            is_raw = payload.encoding is Encoding.FLOAT32
-            values = view_values(payload.content) if is_raw else decode_values(payload)
+            values = self._decode_payload(payload)
         except ValueError:  # its batch refuses the update
             return
         self._sample_count += chunk.index not in update.values
@@ -80,6 +80,13 @@ class SampleStore:
             if index < len(self._layout.chunks):  # else a restore has removed an extension
                 results.append(await _compute_cosines(self._layout.chunks[index].block, rows))
         return Cosines(chunks=[r for r in results if len(r.sites) >= MIN_CONTRIBUTOR_COUNT])
+
+    def _decode_payload(self, payload: Payload) -> Values:
+        if payload.encoding is Encoding.FLOAT32:
+            return view_values(payload.content)
+        if len(self._buffer) < payload.value_count:
+            self._buffer = np.empty(payload.value_count, np.float32)
+        return fold_payloads(None, [(payload, 1)], self._buffer[: payload.value_count])
 
     def _add_update(self, claims: GrantClaims) -> _UpdateSamples:
         updates, mask = self._updates[claims.site], claims.declaration.unchanged_mask
