@@ -3,7 +3,16 @@
 import pytest
 
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import OPERATOR, Accept, Exit, Finish, Persist, Store, Submit
+from blockfed.testing.history.events import (
+    OPERATOR,
+    Accept,
+    Exit,
+    Finish,
+    Persist,
+    Quarantine,
+    Store,
+    Submit,
+)
 from tests.faults.test_history_checker import PROBE, ModelServer
 
 DUPLICATE, STALE = RefusalReason.DUPLICATE_UPDATE, RefusalReason.STALE_BASE_VERSION
@@ -105,6 +114,8 @@ def test_no_defect_except_a_revocation_ends_an_accepted_update(server, reason, i
     record_steps(server, update, [Accept] * is_accepted)
     if reason is RefusalReason.STUDY_FINISHED:
         server.record_event(Finish(actor=OPERATOR, number=server.latest))
+    if reason is RefusalReason.SITE_QUARANTINED:
+        server.record_event(Quarantine(actor=OPERATOR, site=update.actor, is_quarantined=True))
 
     server.refuse_update(update, reason)
 
