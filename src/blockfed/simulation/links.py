@@ -1,4 +1,8 @@
-"""A site's link: a `Network` that counts payload bytes and emulates a rate and a round trip."""
+"""A site's link: a `Network` that counts payload bytes and emulates a rate and a round trip.
+
+Each direction passes one chunk at a time at the link's rate. A request costs one round trip, an
+upload two, and a new connection two more.
+"""
 
 import asyncio
 from collections import Counter

@@ -1,6 +1,15 @@
 """The independent float64 computation that committed versions are checked against.
 
 It shares no code with the aggregator. Weights, deltas and K come from the workload.
+
+Its only input from the server is the version number in each outcome, which must agree with the
+ledger.
+
+- Up to 5 GB of uploads per round, every element is checked. Above that, 66 elements of every chunk,
+  or four quantization groups.
+- The tolerance is one float32 roundoff of the result and 32 of the mean absolute delta. Quantized
+  steps add half of the group's scale, and masks half a fixed-point unit for each site. A held block
+  must be identical.
 """
 
 from collections import defaultdict

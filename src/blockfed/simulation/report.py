@@ -1,4 +1,18 @@
-"""The figures of each round, and their summary."""
+"""The figures of each round, and their summary.
+
+The top level has the medians of `rounds`. Times and bytes cover the on-time sites, and a field that
+does not apply is null. With a deadline, rounds overlap, so CPU time runs from one round's last
+download to the next one's.
+
+- `cross_region_bytes`: Everything that sites and servers sent between a local cluster's regions,
+  with etcd and TLS
+- `turnaround_p99_seconds`, `turnaround_max_seconds`: From the instant at which all on-time sites
+  have finished training until 99%, or all, hold the next version with every digest verified. With a
+  deadline, this includes the wait for it.
+- `site_count`, `on_time_site_count`: A site is on time if it is not offline, and its own link lets
+  it download, train and upload within 90% of a round. A continuous site's first upload and restart
+  must also fit before the deadline. The server's speed plays no part in this.
+"""
 
 import math
 import statistics
