@@ -219,3 +219,14 @@ summation varies, so reruns on a cluster can differ by 0.001.
 | Norm guard | `python -m benchmarks.learning.norm_guard --rounds 10`, without the `warmup` rows |
 | Real data | `python -m benchmarks.learning.digits` |
 | The images | `python -m benchmarks.learning.figures results.json settings.json` |
+
+## Server optimizers
+
+| Block settings | Stored state | Pathology AUC | Common tasks |
+|---|---|---|---|
+| Default | none | 0.899 / 0.870 / 0.892 | 0.941 / 0.936 / 0.935 |
+| `learning_rate = 2` | none | 0.914 / 0.901 / 0.913 | 0.934 / 0.939 / 0.937 |
+| `learning_rate = 3` | none | 0.879 / 0.899 / 0.885 | 0.929 / 0.920 / 0.923 |
+| `optimizer = "nesterov"` (`momentum` 0.5) | 1x the block | 0.910 / 0.898 / 0.913 | 0.944 / 0.941 / 0.940 |
+| The same with `momentum = 0.9`, `learning_rate = 0.7` | 1x | 0.911 / 0.912 / 0.916 | 0.945 / 0.944 / 0.942 |
+| `optimizer = "adam"`, `learning_rate = 0.03` | 2x | 0.900 / 0.891 / 0.896 | 0.939 / 0.939 / 0.941 |

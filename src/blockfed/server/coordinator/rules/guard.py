@@ -2,6 +2,14 @@
 
 A verdict depends only on the update, the parent ledger and the settings. A hold depends also on
 the set of accepted updates. Neither depends on their order. See journal/final-verdicts.md.
+
+A sample expires after 24 rounds with other sites' reports, or when its site misses an `outlier`
+hold; the newest min(3, K) stay.
+
+A site with s times the median `step_count` gets s / 2 times both norm limits, if that is higher. A
+step ratio above both `max_count_ratio` and twice the ratio of the example counts earns nothing.
+Without step counts, a site with r times the median example count gets r / 5 times the limits,
+between 1 and 9.5.
 """
 
 import math
