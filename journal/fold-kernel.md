@@ -63,3 +63,12 @@ of today's loop.
   produce `0 * inf`, which holds the block for everybody.
 - **Optional.** A hospital without a compiler installs the same package. A worker logs a warning.
   Both cases were checked by building the wheel, once with `CC` set to a missing program.
+
+## Throughput by encoding
+
+GB of float32 values per CPU second, out of cache, on an oversubscribed AMD EPYC with AVX-512 (`python -m benchmarks.kernels`):
+
+| Kernel, C / NumPy | float32 | lossless | bfloat16 | int8 | int4 | ternary |
+|---|---|---|---|---|---|---|
+| Fold of 25 chunks | 12.1 / 8.5 | 9.6 | 19.5 / 3.9 | 23.4 / 3.3 | 20.0 / 2.6 | 20.4 / 2.1 |
+| Encoding | | 3.7 | | 10.7 / 1.3 | 12.0 / 0.9 | 6.8 / 0.6 |

@@ -1,4 +1,14 @@
-"""The definition of the functions in `_native.c`, and their replacement where it is not built."""
+"""The definition of the functions in `_native.c`, and their replacement where it is not built.
+
+A chunk of n values is little-endian. Rounding is to nearest, ties to even, with no fused
+multiply-add.
+
+- `float32`, `bfloat16`: The values.
+- `int8`: A float32 scale for each group of 128 values, then n signed bytes. A value is byte times
+  scale. The scale is the group's largest magnitude divided by 127, and at least 2^-126.
+- `int4`: Likewise with 7, but h = ceil(m/2) bytes for each group of m values. Byte i has value i in
+  its low nibble and value h + i in its high one.
+"""
 
 import math
 from collections.abc import Callable

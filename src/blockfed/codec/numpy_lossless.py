@@ -22,6 +22,8 @@ a value is `float32(fixed) * 2^(exponent - offset - 158)` for an int32 `fixed`:
     15    32                The float32 itself
 
 A payload with a header out of range, or with missing or unused bytes, is malformed.
+
+The payload of a chunk of zeros is empty.
 """
 
 import numpy as np

@@ -1,4 +1,10 @@
-"""The definition of the functions in `_ternary.c`, and their replacement where it is not built."""
+"""The definition of the functions in `_ternary.c`, and their replacement where it is not built.
+
+A group has m values, which is 128 except in the last one. A payload has a bfloat16 scale for each
+group, then q = ceil(m/4) bytes for each group. From its lowest bits, byte i has the signed 2-bit
+codes of values i, q + i, 2q + i and 3q + i. A code is 0 up to 0.7 of the group's mean magnitude.
+The scale is the other values' mean magnitude, which an upload enlarges by up to half.
+"""
 
 import math
 

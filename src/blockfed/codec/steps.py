@@ -1,4 +1,12 @@
-"""The steps between the revisions of a chunk, which workers, replicas and sites apply alike."""
+"""The steps between the revisions of a chunk, which workers, replicas and sites apply alike.
+
+The manifest lists up to 8 of a chunk's last steps, which together are smaller than the chunk:
+usually one lossless step, three int8 steps, seven int4 steps or eight ternary ones. A site or
+replica that holds the base of one downloads it and the later ones, adds them, and checks the
+chunk's digest. Otherwise, or if that fails, it downloads the whole chunk. An unchanged chunk costs
+nothing. If a site's process has verified the base itself, it checks each step's digest and the
+result's XXH3 checksum instead.
+"""
 
 from collections.abc import Callable, Sequence
 
