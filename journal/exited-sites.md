@@ -96,3 +96,8 @@ A process that a signal kills, or that cannot reach the cluster for 30 s as it e
 Its update stays in the outbox until the site's next start. A persisted chunk whose machine is lost is not
 copied again: the other copy and the accumulators remain. A replay of hundreds of full-size updates was
 not measured; those that miss the round's extension count in the next round.
+
+## 4,000 simultaneous exits
+
+In `benchmarks/simultaneous_exit.py`, 4,000 sites with updates of 64 KiB needed
+75 to 105 s, on 8 cores that they shared with the servers.

@@ -324,3 +324,8 @@ Models of tiny tensors, for which no peak exceeds 205 MiB:
 
 `benchmarks/site_footprint.py` counts the nonblank lines of the blockfed modules that are loaded, and the CPU time of
 five alternating runs, here on an overloaded AMD EPYC machine.
+
+## Rates at commit 1e132ce
+
+One site submits 1.23 GB/s of float32 and fetches 1.93 GB/s, or 0.94 and 0.97 GB/s beside a busy Python thread. **The target of 1.5 GB/s for submitting is missed.**
+These are medians of six rounds of `python benchmarks/interfaces.py dominant --client-only --workers 8` at commit 1e132ce, on 32 vCPUs of an AMD EPYC.
