@@ -167,3 +167,14 @@ Seeds 0 to 2, each run on its own machine of 8 cores:
 
 The benchmark now uses 16 processes; 0.2.0 was not run with them. One difference is real: on a saturated interpreter, an
 update had 3-4 steps against 6-7 in 0.2.0, so the adapter costs a tiny model more CPU time than it did.
+
+## Results of release 0.3.1
+
+These figures are from a 32-core AMD EPYC, without a GPU. Each command is `python -m benchmarks.NAME`.
+
+| `NAME` | Result |
+|---|---|
+| `duty_cycle`, without boundary checksums | At 100 to 600 Mbit/s, a site trains 98.7% of the time, against 61 to 77% with `join_federation`. |
+| `merge_pause cpu 10` | The version and the snapshot are two host copies: 640 MiB of blocks peaked at 1,394 MiB. |
+| `learning.time_to_auc` | 64 continuous sites reach a [pathology AUC](../docs/learning.md#results) of 0.88 in 8 to 11 rounds. Sites that train for 40% of each round need 15 to 21. |
+| `learning.slow_sites` | That AUC is 0.90 to 0.91 after 60 rounds, or 0.83 to 0.88 if its sites are reachable in 20% of them. `max_staleness = 36` recovers 0.01. |
