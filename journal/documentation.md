@@ -20,3 +20,7 @@ its own timeouts; every command on the page now waits for what it needs.
 Sphinx with MyST was the only tool tried. With the repository's root as its source directory, the existing relative
 links to the journal and to source files resolve unchanged, and a missing file or anchor is a warning. The navigation comes from
 the README's table, so no second list of pages exists. The journal is excluded from the search, because it describes superseded designs.
+
+## The size of a hospital's installation
+
+Without PyTorch, the environment of release 0.3.0 measured 150 MB in 26 packages.
