@@ -157,7 +157,7 @@ class DeltaEncoder:
     def _compute_values(self, chunk: Chunk, parts: list[NDArray[Any]]) -> _ChunkValues:
         """Return parameters' deltas or buffers' values, without the rounding of the base."""
         values = self._base.read_values(chunk)
-        fetched = values.astype(get_dtype(chunk.dtype), copy=False).astype(np.float32, copy=False)
+        fetched = values.astype(get_dtype(chunk.dtype), copy=False)
         for piece, part in zip(chunk.slices, parts, strict=True):
             window = values[piece.chunk_range]
             untrained = round_base(fetched[piece.chunk_range], part)

@@ -24,16 +24,19 @@ CASTS: dict[str, list[Casts]] = {
 
 
 @np.errstate(all="ignore")
-def round_base(base: Values, trained: NDArray[Any]) -> Values:
+def round_base(base: NDArray[Any], trained: NDArray[Any]) -> NDArray[Any]:
     """Return what `trained` would be without training: `base` at the precision of the trainer.
 
     The trainer may have cast `base` to either 16-bit dtype, or to both, before the dtype of
     `trained`. Both arrays are one-dimensional, and `base` holds the values that the site fetched.
     """
+    if is_bfloat16(trained.dtype):
+        casts = _select_casts(base, trained, CASTS["BF16"])
+        # Each encoding thread's heap would keep the memory of the copies.
+        return base if is_bfloat16(base.dtype) and len(casts) == 1 else _round_values(base, casts)
+    base = base.astype(np.float32, copy=False)
     if trained.itemsize == 1:
         return base.astype(trained.dtype).astype(np.float32)
-    if is_bfloat16(trained.dtype):
-        return _round_values(base, _select_casts(base, trained, CASTS["BF16"]))
     values = trained.astype(np.float32, copy=False)
     bits = values.view(np.uint32)
     if not values.size or not may_be_rounded(int(bits[-1])):  # true of most float32 input
@@ -78,6 +81,7 @@ def is_accumulated_rounding(reference: NDArray[Any], current: NDArray[Any]) -> b
 
 
 def _round_values(values: NDArray[Any], casts: Casts) -> Values:
+    values = values.astype(np.float32, copy=False)
     for name in casts:
         values = values.astype(get_dtype(name)).astype(np.float32)
     return values
