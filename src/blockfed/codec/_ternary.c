@@ -15,6 +15,7 @@
 #include "_groups.h"
 
 #define ZERO_THRESHOLD 0.7f
+#define LOW_BITS 0x5555555555555555u
 #define MAX_GAIN 1.5f
 enum { CODES_PER_BYTE = 4, GROUP_BYTES = GROUP_SIZE / CODES_PER_BYTE, NAN_SCALE = 0x7FC0 };
 
@@ -61,7 +62,14 @@ MULTIVERSIONED static void fold_values(Float32 *output, const Float32 *parent, c
 
 INLINE double sum_group_squares(float scale, const uint8_t *bytes, int size) {
     int32_t squares = 0;
-    FOR_EACH_CODE(bytes, size, squares += ((void)index, code * code))
+    for (int offset = 0; size == GROUP_SIZE && offset < GROUP_BYTES; offset += 8) {
+        uint64_t word; /* the square of a code is 1 if its low bit is set, and else 4 times its high bit */
+        memcpy(&word, bytes + offset, sizeof word);
+        squares += __builtin_popcountll(word & LOW_BITS) + 4 * __builtin_popcountll(word >> 1 & ~word & LOW_BITS);
+    }
+    if (size < GROUP_SIZE) {
+        FOR_EACH_CODE(bytes, size, squares += ((void)index, code * code))
+    }
     return scale >= 0 && isfinite(scale * 2) ? (double)scale * scale * squares : NAN;
 }
 
