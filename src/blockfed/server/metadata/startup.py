@@ -7,6 +7,9 @@ A replica with an old or empty disk rejoins etcd as a learner, and copies the re
 before it votes. So does one that has seen another copy of a disk than the majority, which a random
 marker of each start reveals, but only after an accepted loss: until then it is a witness. A
 placeholder keeps etcd's quorum at a majority of all replicas.
+
+A member that crashes three times replaces its data from its peers only if the same binary runs from
+an empty directory and a member of the quorum runs the same release. Otherwise the data stays.
 """
 
 from collections import Counter
