@@ -2,6 +2,8 @@
 
 A record's `digest` is the SHA-256 of the previous digest and its line up to that key. A line that a
 crash left incomplete stays in the file, and enters the chain whole. See journal/site-policy.md.
+
+The previous digest is hashed in hexadecimal, at first as 64 zeros, and the line up to `,"digest"`.
 """
 
 import fcntl
