@@ -1,4 +1,16 @@
-"""The limits on each site's requests, in each server process. See docs/threat-model.md."""
+"""The limits on each site's requests, in each server process. See docs/threat-model.md.
+
+The main limits, some of which other modules enforce:
+
+- Connections; concurrent uploads; downloads: 256; 8; 8
+- CPU time on the event loop: A fifth of a core
+- Requests: 200 per second, after a burst of 1,000; large or invalid ones count more
+- JSON message: 1 MiB and 10,000 values
+- Declaration: 4,096 blocks and 64 metrics, with names of 100 characters
+- Refused updates; evaluation values: 256 each per round
+- Silence inside a request: 120 s
+- Staging: One update, evicted after 30 s without a chunk if another site waits
+"""
 
 from collections.abc import Hashable
 
