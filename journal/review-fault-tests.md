@@ -60,3 +60,7 @@ A reader who wrote none of these changes compared each changed assertion, limit,
 | | `--combined` adds a frozen base, and corruption also selects its chunks | More is checked, but a seed now corrupts other chunks. |
 | | `test_access.py` | Sites may call `/v1/statistics` and `/v1/error`, as designed. |
 | | `test_tensor_kinds.py` | Two float8 types moved from refused to constant, with a test of their bytes. |
+| 03026ebd..399795de | `check_exits` excuses a stale persisted update if all workers of its site's region failed meanwhile | **Weaker, only with regions,** as the documented promise is. It does not check that the region stayed down until the update was stale. |
+| | The observer belongs to no region, and a simulated site waits until its allowed region has a placement | Both change only the new workloads with regions. An earlier start raises the documented `ConfigurationError`. |
+| | A summary may lack its best and worst site | Those fields are new. The mean and the counts are compared as before. |
+| | Sites may call `/v1/regions` | As designed. |
