@@ -6,7 +6,7 @@ The tester wrote none of hyperparameters, the finish, requested evaluations, the
 hyperparameters, round counts, `is_final` and the requested results. `alternatives/random_study.py` draws 50 steps for each seed, among them a leader's restart, a void, persisted
 and stale updates, holds, extensions, rollbacks and restores, in seven pairs of encodings. The sites are sequential `Client`s, so this is no test under load.
 
-Of seeds 0-9, nine passed. Seed 10 ended when the machine ran out of threads.
+Seeds 0-12 passed, seed 5 only once the model followed the first find.
 
 | Find | Result |
 |---|---|
@@ -14,4 +14,5 @@ Of seeds 0-9, nine passed. Seed 10 ended when the machine ran out of threads.
 | After a rollback to version 1, `fetch --with-private` of the new version pairs its shared blocks with the later private ones. | As documented. Name the restored version itself to get its private blocks. |
 
 These also passed, once each: a plateau after a rollback that discarded the best version; a request answered by a job that starts after the finish, with a held and a private block;
-and a 0.3.1 `Client` with nested hyperparameters, an open request, ternary transfers and a quarantine. Not tried: the trial command, tracking, the dashboard, and a frozen base in the PyTorch loops.
+and a 0.3.1 `Client` with nested hyperparameters, an open request, ternary transfers and a quarantine. So did both PyTorch loops with a frozen base that differed at the start,
+through a void, a request, an extension, a rollback and the finish. Not tried: the trial command, tracking and the dashboard.
