@@ -245,7 +245,8 @@ class HttpNetwork:
             if stream.server:  # for each request, because the connection may precede a revocation
                 self.revoked_servers.check_server(stream.server, stream.label)
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
-                if isinstance(content, UploadBody) and is_site:
+                # On a long path, one packet for both slows the upload (journal/flat-requests.md).
+                if isinstance(content, UploadBody) and is_site and not self.has_long_path():
                     await content.get_writer(stream, head)
                 else:
                     await stream.write(head, message)
