@@ -1,6 +1,9 @@
 """Periodic saves of the private blocks, which bound what a crash loses.
 
 See journal/periodic-private-saves.md.
+
+Private blocks are saved with each update, at the exit, at the first boundary, and then after every
+10 s or 100 save durations, whichever is longer.
 """
 
 import math

@@ -1,4 +1,15 @@
-"""Gives a module the federation's frozen base. See journal/constants.md."""
+"""Gives a module the federation's frozen base. See journal/constants.md.
+
+What a loop does:
+
+- A job starts: It hashes the module's base. Only tensors that differ are downloaded, cached and
+  loaded, with a warning. Those that the site has cast down or quantized differ.
+- Each update and load: Every rank samples each tensor. A change, as by merging an adapter for good,
+  raises `blockfed.ChangedConstantError`. The rounding error of an undone merge is logged, and the
+  next load removes it. In a quantized tensor, any change raises.
+- `copy_progress`, and a job's end: Every rank reads the whole base, which also finds a sparse edit
+  through `.data`. After an interruption or `break`, the error is logged.
+"""
 
 import logging
 from collections.abc import Callable, Collection
