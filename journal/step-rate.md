@@ -77,3 +77,9 @@ over loopback. It stays: all shards must stop at one step, and an asynchronous b
 
 Vulture, a search for repeated lines, and a scan for unread attributes and for parameters that no call passes found one unused parameter in `torch/`.
 `ShardedRound._model` looked unused too, but `use_training_mode` reads it, as two failed tests showed.
+
+## Copies of the blocks
+
+Each `finish_step` reads every parameter once: 0.14 s for 604M on one core of an AMD EPYC. On an accelerator, that takes a fixed number of
+operations, no synchronization, and a temporary of a sixteenth of the parameters. `copy_progress` took 2.5 s for that model, and a limit's copy up to 1.4 s.
+A snapshot moves one copy of the trained blocks from the device, and a merge moves three; `on_version` adds two.

@@ -1,4 +1,14 @@
-"""Lets a training loop end in order at a signal, and when the interpreter exits inside it."""
+"""Lets a training loop end in order at a signal, and when the interpreter exits inside it.
+
+In a continuous loop on the main thread:
+
+- SIGTERM without a handler: The next `finish_step` raises `SystemExit(143)` on every rank.
+- Ctrl-C, or the program's handler of either signal: Waits from the start of `optimizer.step()`
+  until `finish_step` ends, and during the exit
+- No `finish_step` follows within two step durations, between 1 and 10 s; with several ranks, 10 s:
+  The signal takes effect wherever the program is.
+- A repeated Ctrl-C: Is ignored for 10 s, and then interrupts at once
+"""
 
 import contextlib
 import functools

@@ -1,4 +1,8 @@
-"""When `join_continuously` limits, snapshots and merges, and how long its exit waits."""
+"""When `join_continuously` limits, snapshots and merges, and how long its exit waits.
+
+The site takes a snapshot at `deadline - 1.5 * upload time - margin - stagger`. The margin is a
+tenth of the round, at most 10 s. The random stagger spreads uploads over up to 60% of the round.
+"""
 
 import logging
 import time
