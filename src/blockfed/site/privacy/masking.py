@@ -1,4 +1,8 @@
-"""A site's part of secure aggregation: it weights, checks and masks its own update."""
+"""A site's part of secure aggregation: it weights, checks and masks its own update.
+
+A site signs each update's envelope with Ed25519, and encrypts the seed with HPKE (X25519,
+HKDF-SHA256, AES-256-GCM). Its outbox has no seed.
+"""
 
 import hmac
 import logging

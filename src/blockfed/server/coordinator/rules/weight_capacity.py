@@ -1,4 +1,9 @@
-"""The weight capacity, which scales every masked update. See journal/constant-scale.md."""
+"""The weight capacity, which scales every masked update. See journal/constant-scale.md.
+
+The roster's capacity is the total of the registered weight limits, or 16 times the largest if that
+is more. The first masked update fixes the weight capacity at that, or at a reserve if it is larger:
+400 times the largest limit, up to 2^21. Both are rounded up to a power of two.
+"""
 
 import math
 

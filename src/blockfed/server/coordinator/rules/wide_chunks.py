@@ -1,4 +1,16 @@
-"""Selects the chunks whose masked values need a fraction word. See journal/wide-masked-sums.md."""
+"""Selects the chunks whose masked values need a fraction word. See journal/wide-masked-sums.md.
+
+Only these chunks are narrow, with 4 bytes for each value:
+
+- Parameters of a block of over 1 MiB, if the weight capacity is at most the roster's capacity, and
+  by the previous round their rounding noise is below both 2^-22 and 2^-10 of the deltas' root mean
+  square.
+- Chunks of over 8 MiB, and the largest blocks if a worker could not stage the update. Give each
+  worker room for twice the model, plus two chunks.
+
+A site widens chunks itself if a changed tensor is wholly below 32 units, or with
+`fixed_upload_size`.
+"""
 
 import math
 from collections import defaultdict
