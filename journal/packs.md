@@ -84,7 +84,7 @@ That is 1.8 times as fast, before the chains have their full length. The workers
 
 A profile of the replica with int4 then had 26% in switches of threads, 34% in Python, 7% in BLAKE3 and 4% in the fold. Each system call
 releases the GIL, and reading a step took seven or eight. With three, one pair of runs gave 0.94 CPU seconds instead of 1.07.
-One native call that reads a whole chain is the next idea, and was not built.
+One native call that reads a whole chain [came later](commit-cost.md), as did a smaller cache at the workers.
 
 The part of a full `tuvara` commit that overlaps no transfer was **not measured**, because it needs separate machines. Its lossless floor is
 [the transfer of the last blocks](direct-io.md#the-floor), 1.7-2.5 s, beside a read of the whole model. A quarter less CPU time

@@ -170,4 +170,18 @@ The AUCs of `python -m benchmarks.learning.ternary.reference_task`:
 
 One verified round of `blockfed simulate tuvara --links tuvara-day --encoding ternary` at 569ad80, with servers and sites on 32 idle vCPUs of family 25, moved
 29.3 GB each way. Its maximum turnaround was 65.7 s: 33.9 s of upload, 6.8 s of commit and 25.0 s of download. The slowest link needs 39.8 s, so
-the ratio is 1.65, and the target of 1.25 is missed. It was a first round, and three replicas wrote the residual to one disk. It was not profiled.
+the ratio is 1.65, and the target of 1.25 is missed. It was a first round, and three replicas wrote the residual to one disk.
+
+Smaller models with the same transfer times (`--scale X --round-seconds 600`) locate the excess. They had six workers and six site processes on a loaded machine.
+Seconds beyond the slowest link's 19.9 each way, in two rounds:
+
+| Scale | Upload | Commit | Download | Ratio |
+|---|---|---|---|---|
+| 0.1 | 1.9, 1.2 | 1.9, 1.5 | 2.3, 1.8 | 1.15, 1.11 |
+| 0.25 | 3.3, 3.2 | 3.9, 3.5 | 6.5, 6.0 | 1.34, 1.32 |
+| 1, above | 14.0 | 6.8 | 5.1 | 1.65 |
+
+So no timer or round trip causes it; it grows with the bytes. Slow sites of 11 to 20 s all lost about the same 6 s of download, which suggests that they wait
+for the CPU while the fast sites finish. The commit is almost all the vote, which writes the residual. A worker's profile is flat: 35% kernel, 34% Python,
+7% fold and 5% norms. Counting bits made the norm 2.5 times as fast (42 to 104 GB/s). The target leaves 10 s in all, so it needs a
+disk for each replica or a smaller residual, and sites on other cores.
