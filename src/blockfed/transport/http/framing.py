@@ -1,4 +1,15 @@
-"""The content of bodies: messages, frames and errors. docs/transport.md specifies the format."""
+"""The content of bodies: messages, frames and errors.
+
+A call's request and reply are JSON. An upload's request is the JSON's length, the JSON and frames,
+and its reply is JSON. A download's request is JSON, and its reply is frames. Integers are unsigned,
+32-bit and little-endian.
+
+A frame is an index, a size and that many bytes. The size's highest 4 bits name an update's
+encoding: 0 none, 1 `float32`, 2 `lossless`, 3 `bfloat16`, 4 `int8`, 5 `int4`, 6 `masked`, 7
+`ternary`.
+
+After a download's first frame, an error is the payload of a last frame with index `0xFFFFFFFF`.
+"""
 
 import struct
 from typing import TypeVar
