@@ -1,9 +1,16 @@
 """The division of the shared blocks into chunks.
 
-A version's content is one byte range. Each block is a run of sections, each section holds the
-block's tensors of one kind and dtype in name order, and each section is cut into chunks.
-Parameters and buffers are stored as float32 whatever their dtype; constants keep their bytes.
-The frozen base is no part of the layout.
+A version's content is one byte range. The frozen base is no part of the layout.
+
+1. Take the shared blocks in the schema's order, and then those of each of the manifest's
+   `extensions`.
+2. Group a block's tensors into sections by kind (`buffer`, `constant`, `parameter`) and then by
+   safetensors dtype name, both in alphabetical order. Within a section, order the tensors by name.
+3. Concatenate a section's flattened tensors. Parameters and buffers are little-endian float32,
+   whatever their dtype. Constants keep their bytes.
+4. Cut each section into chunks of `chunk_bytes`; the last may be shorter. Number all chunks from 0.
+
+In a file that holds a whole version, each section starts at a multiple of 64 bytes.
 """
 
 import functools

@@ -6,6 +6,9 @@ A chain has at most 8 steps, of at most about the chunk's size together: 7 with 
 and 1 if lossless. Chunks take turns to get their snapshot, after the commit. A version that
 outlasts the recent ones is stored whole. Damage to a chain affects its later revisions, until the
 replica has copied the first of them from a peer.
+
+A vote reads each chain from the disk, adds the new step, compares the digest, and syncs only that
+step. Optimizer state is always whole.
 """
 
 import asyncio
