@@ -33,3 +33,14 @@ chunks, and would hold 22 million connections. The one leader would run 400 or m
 sequence, each with a command to every worker, and send the manifest 40,000 times, about 4 GB. That
 calls for groups of sites, each with its own workers and accumulators. A turnaround of 20 minutes
 needs a tenth of the machines and avoids only the first of these limits.
+
+## Checks of the sizing rules
+
+| Rule for | Check |
+|---|---|
+| Staging memory, all workers together | [Measurements](staging-and-admission.md#staging-memory-and-throughput) |
+| Worker process | Predicted 2.8, 3.3, 5.3 and 5.5 GB; measured 2.9, 3.0, 5.1 and 5.8, without steps |
+| Staging disk, all workers together | For `tuvara-day`, 260 GB [delays no upload](../docs/performance.md#limited-links), and 30 GB delays each by two minutes |
+| Replica memory | At 400 sites, 0.25 GB with 4 workers and 0.60 with 64; 1.2 GB at 4,000 |
+| Replica cores | Beside a worker on 2 cores, a commit took 41-56 s instead of 13-17 |
+| Replica disk | With 653 blocks and 8 sites, a record takes 1.0 MB, and 0.26 MB once it is old |
