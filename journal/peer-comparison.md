@@ -153,3 +153,15 @@ command again. Neither peer was given a standby server or a job that loads its o
 | Flower, gRPC API | The sites exit with `UNAVAILABLE`. The new server starts at round 1. |
 | Flower, Message API with `--database` | The sites reconnect. The run ends as `finished:failed`. |
 | NVIDIA FLARE | The sites abort the job. No round completed in the next three minutes, and its status stayed `RUNNING`. |
+
+## The method of the manual's figures
+
+`benchmarks/peers/compare.py` needs Linux, `taskset`, `openssl`, jemalloc, `blockfed[server]`, 100 GB of memory and 25 GB of disk, and installs the peers under `build/peers/`.
+
+- 32 sites each download 0.24 GB of float32, add a synthetic delta and upload it, on loopback. They do not train.
+  A hospital's link would limit every system alike.
+- A round is the interval between two aggregates, after one untimed round. A GB counts both directions, before compression.
+- Every element of the final model must be within 5e-6 of the expected mean, which exposes one omitted update.
+- blockfed runs 3 replicas and 4 workers over mutual TLS, and syncs each version to disk. Flower uses its deprecated gRPC API,
+  in-place FedAvg and TLS without client certificates, and writes nothing.
+- Both peers run on jemalloc with huge pages, in the fastest of the [configurations tried](peer-comparison.md).
