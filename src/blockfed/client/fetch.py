@@ -1,4 +1,17 @@
-"""Fetches whole versions, in increasing order, into any kind of storage."""
+"""Fetches whole versions, in increasing order, into any kind of storage.
+
+1. Request `/v1/version`, with `after` to wait for a newer one. A reply without `digest` means: ask
+   again.
+2. Check that the BLAKE3 digest of `manifest_json` continues the history that the site has seen.
+   From protocol version 4, a `known_digest` of the parent may yield a `manifest_delta` instead
+   (`protocol/manifest_delta.py`).
+3. Read the missing chunks or their steps from their owners, and check each chunk's digest. Replicas
+   are the last resort.
+4. After a failure, go to step 1, with this version's digest as `known_digest`: the reply then omits
+   an equal manifest. If a later version is offered although chunks of this one have arrived, lease
+   this one and request it by `number`. Take the later one only if that fails or gives another
+   digest.
+"""
 
 import contextlib
 import functools

@@ -4,6 +4,14 @@ A request that waits is answered within 5 s (`/v1/leader`: 60 s) and is then sen
 sites, each version offer recommends a longer `poll_seconds`, 1 s for every 200 sites up to 120 s,
 which the site sends in its later requests. Its timeout is 1.6 times that. An accepted update's
 status then has an empty `offer`, which replaces a second poll for the next version.
+
+`completion` has the grant's `upload_id` and a `checksum`: the sum, modulo 2^64, of each payload's
+XXH3-64 hash with the chunk index as its seed. If the workers' sum differs, the site gets a new
+grant and starts again.
+
+A client that finds a fault itself sends it as `fault`, so that the refusal is recorded and a reason
+of higher precedence wins. A chunk of the wrong size, of an undeclared block or with a truncated
+body fails its request with `bad_request`, and is not staged.
 """
 
 from collections.abc import Sequence
