@@ -2,6 +2,9 @@
 
 Identical terms are the worst known input, because their rounding errors have one sign. A segment
 of n then errs by n / 4 roundoffs, and each uncompensated batch by one. See journal/summation.md.
+
+After 16 batches, or after its chunk has moved, a sum is compensated, which takes up to one more
+model's size of all workers' memory.
 """
 
 from collections.abc import Sequence
