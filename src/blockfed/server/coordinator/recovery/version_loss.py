@@ -1,4 +1,12 @@
-"""Suspends the service while the history lacks a committed version, until an operator decides."""
+"""Suspends the service while the history lacks a committed version, until an operator decides.
+
+Besides the cases in docs/operations.md, an old disk stays undetected in these:
+
+- The disk is from between two restores, and the witnesses have statements only from a leader of
+  release 0.3.0 or earlier.
+- The disk is from before a restore, and the only witness is a replica whose restore had no higher
+  `--highest-version` than a restore or `accept-loss` on the old disks.
+"""
 
 import asyncio
 import logging
