@@ -230,3 +230,11 @@ summation varies, so reruns on a cluster can differ by 0.001.
 | `optimizer = "nesterov"` (`momentum` 0.5) | 1x the block | 0.910 / 0.898 / 0.913 | 0.944 / 0.941 / 0.940 |
 | The same with `momentum = 0.9`, `learning_rate = 0.7` | 1x | 0.911 / 0.912 / 0.916 | 0.945 / 0.944 / 0.942 |
 | `optimizer = "adam"`, `learning_rate = 0.03` | 2x | 0.900 / 0.891 / 0.896 | 0.939 / 0.939 / 0.941 |
+
+## The figures behind the manual's advice
+
+With projections and heads
+   inside the fusion block, the reference task lost 0.05-0.09 of AUC. With 3.9 of 14 sites in an
+average round, K = 3 cost nothing, and K = 7 stopped learning. With those late sites, nothing was gained beyond the default S of 12.
+Freezing the pretrained statistics raised
+the MNIST task's accuracy from 0.737 to 0.875.
