@@ -1,4 +1,8 @@
-"""Compares versions by their evaluations. See journal/best-version.md."""
+"""Compares versions by their evaluations. See journal/best-version.md.
+
+Versions that still accept evaluations have `best_versions` slots of their own, as do those that
+were best with a revoked site's reports.
+"""
 
 import math
 from collections import defaultdict
