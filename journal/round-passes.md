@@ -64,3 +64,5 @@ GCM's [instruction mix](alternatives/gcm_instruction_mix.c) takes 0.38-0.41 s/GB
   Its round did take 1.8 s against 3.7, but it has no vote, and its threads used 8.5 cores where the product's eight processes used 5.7.
 - **That its gain needs native code.** Its interpreter takes 29 projected seconds, not 110, although its sites run Python for each chunk.
   The product's transport with empty handlers takes only 0.28 s/GB, or 34 s, more than bare sockets (`transfer_floor.py`, medians of four runs).
+
+The projected changes were later built: [native runs and flat requests](flat-requests.md), [a record layer](tls-records.md), and [work for the idle cores](idle-cores.md).
