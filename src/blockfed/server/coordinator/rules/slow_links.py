@@ -1,4 +1,8 @@
-"""Finds the sites that miss rounds for lack of bandwidth, and a setting that admits them. Pure."""
+"""Finds the sites that miss rounds for lack of bandwidth, and a setting that admits them. Pure.
+
+`blockfed status` names a site that was absent or stale in the last round, if an upload and a
+download would take over 80% of a round at the rate of its last complete upload.
+"""
 
 import math
 from collections.abc import Iterator, Mapping
