@@ -1,4 +1,13 @@
-"""The coordinator of one replica: it campaigns, leads for a term, and campaigns again."""
+"""The coordinator of one replica: it campaigns, leads for a term, and campaigns again.
+
+A leader gives up its term in these cases:
+
+- Nobody can connect to the leader, or it reaches no majority of voters: It resigns after 12 s.
+- The leader's disk blocks: Rounds continue. It resigns after 30 s, if a majority is healthy.
+  `authority rotate` needs every replica's disk.
+- Only followers reach an accumulator or a persisted chunk: The leader resigns instead of giving it
+  up, at most three times in a round.
+"""
 
 import contextlib
 import logging
