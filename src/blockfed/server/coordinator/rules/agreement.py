@@ -1,4 +1,9 @@
-"""Averages a site's cosines over rounds, and decides its alert. Pure. See journal/agreement.md."""
+"""Averages a site's cosines over rounds, and decides its alert. Pure. See journal/agreement.md.
+
+From a site's third round, a deficit above its limit, or 0.45 above it in one block, raises an alert
+in `status`, the dashboard and Prometheus. The limit is 0.36 for 14 equal sites, and higher for a
+large site and for other site counts.
+"""
 
 import math
 import statistics
