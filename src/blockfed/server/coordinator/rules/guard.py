@@ -10,6 +10,11 @@ A site with s times the median `step_count` gets s / 2 times both norm limits, i
 step ratio above both `max_count_ratio` and twice the ratio of the example counts earns nothing.
 Without step counts, a site with r times the median example count gets r / 5 times the limits,
 between 1 and 9.5.
+
+A count is limited as follows. The example count is above 200 times the median, taken as at least
+10, and above 9 times the other sites' total. It is clipped to the larger of these limits, which all
+sites share, so a larger count never gets less weight. The ledger has `limited_counts`, and
+`blockfed status` names them.
 """
 
 import math
