@@ -12,6 +12,19 @@ grant and starts again.
 A client that finds a fault itself sends it as `fault`, so that the refusal is recorded and a reason
 of higher precedence wins. A chunk of the wrong size, of an undeclared block or with a truncated
 body fails its request with `bad_request`, and is not staged.
+
+An update's states:
+
+- `waiting`: For staging space, or for the site's earlier update. The site asks again.
+- `uploading`: `plan` has a grant and the routing. The site sends the chunks, or if
+  `plan.is_resumed` those that the workers do not list, then reports `completion`.
+- `complete`: Waits for a batch. The site asks again; it returns to `uploading` if a chunk is
+  missing.
+- `accepted`: Folded and recorded. The site keeps the update, and asks again; it returns to
+  `uploading` if the round is voided.
+- `committed`: Final: `outcome` names the version and the counted and held blocks. The site deletes
+  the update.
+- `refused`: Final: `refusal` has a reason and a detail. The site deletes the update.
 """
 
 from collections.abc import Sequence
