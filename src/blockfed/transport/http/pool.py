@@ -8,6 +8,8 @@ s, and each confirmed rediscovery doubles that time, up to an hour.
 An idle connection is closed for any waiting request, and otherwise after 30 s (more above 1,000
 sites), or 2 s under a limit. A long poll is closed for a waiting transfer after 0.25 s, and for a
 call after up to 4 s more. It is then sent again.
+
+With 4,000 sites, each keeps at most 12 idle connections to workers, of about 0.1 MB at either end.
 """
 
 import asyncio
