@@ -1,4 +1,9 @@
-"""One simulated site: the real client's transfer code between generated chunks and no storage."""
+"""One simulated site: the real client's transfer code between generated chunks and no storage.
+
+Each site has its own certificate and connections, and runs the client's transfer and retry code. It
+draws its chunks from payloads that are encoded in advance, and starts out with the latest version,
+so the first round includes its TLS handshakes.
+"""
 
 import asyncio
 import math
