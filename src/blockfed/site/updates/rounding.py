@@ -1,4 +1,8 @@
-"""Separates a site's training from the rounding of its base. See journal/input-rounding.md."""
+"""Separates a site's training from the rounding of its base. See journal/input-rounding.md.
+
+The client recognizes a tensor that was rounded to 16 bits by its values, except for a base of a few
+distinct integers in float32 input.
+"""
 
 from typing import Any
 
