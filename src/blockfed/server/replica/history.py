@@ -1,4 +1,10 @@
-"""The chain of committed versions, from this replica's disk or from its peers."""
+"""The chain of committed versions, from this replica's disk or from its peers.
+
+A version's record is lost if no replica has an intact copy. That version cannot be fetched, its
+ledger is missing from the audit, and the versions before it accept no further evaluation. The audit
+commands and `version list` omit it with a warning, and a model card names it. `audit influence`
+assumes that it counted the site in every block. Only the latest record is indispensable.
+"""
 
 import asyncio
 import contextlib
