@@ -1,6 +1,8 @@
 """Finds the held parameters, or this rank's shards of them, that are back at the version's values.
 
 It only reads: one element of each parameter, and the whole one if that element has returned.
+
+A tensor with under 16 elements, or in 16 bits under 16 changed ones, is not checked.
 """
 
 from collections.abc import Mapping

@@ -1,6 +1,8 @@
 """Samples of a module's earlier values, by which a stale checkpoint of any job is recognized.
 
 Each load has one file. All recent ones remain, and fewer the older they are.
+
+The samples of earlier loads are kept in `samples/` in the site directory.
 """
 
 import contextlib
