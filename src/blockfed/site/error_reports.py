@@ -1,4 +1,7 @@
-"""Tells the operator the class of the exception that ended a site's job, never its message."""
+"""Tells the operator the class of the exception that ended a site's job, never its message.
+
+A site can report 10 errors at once, and then one in 100 s.
+"""
 
 import logging
 import os
