@@ -24,3 +24,16 @@ the README's table, so no second list of pages exists. The journal is excluded f
 ## The size of a hospital's installation
 
 Without PyTorch, the environment of release 0.3.0 measured 150 MB in 26 packages.
+
+## The manual's length
+
+`wc -w docs/*.md` fell from 41,500 to under 35,000. It also counts code blocks and the separators of tables.
+Little was repeated between pages, so most of the gain came from moving text, usually leaving a sentence and a link:
+
+| What | Where it stands now |
+|---|---|
+| Byte formats, internal timeouts and thresholds, secondary endpoints, etcd's keys | The docstring of the implementing module |
+| The rules for changing the protocol, tested combinations, the checks of the deployment files | CONTRIBUTING.md |
+| Runs of earlier releases, and the full tables and methods behind some current figures | The journal file of their subject |
+
+The list of known issues no longer names each test. Dropping the list of Prometheus metrics saved only 46 words, so it stayed.

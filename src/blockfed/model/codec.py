@@ -1,4 +1,4 @@
-"""The formats in which float32 values travel. `docs/encodings.md` specifies them."""
+"""The formats in which float32 values travel. `blockfed.codec` specifies them."""
 
 from enum import StrEnum
 from typing import NamedTuple, Self

@@ -25,7 +25,7 @@ from blockfed.simulation.population import SitePlan
 
 
 class RoundFigures(Record):
-    """docs/simulation.md defines the turnaround. None: not applicable, or not measurable."""
+    """The module defines the turnaround. None: not applicable, or not measurable."""
 
     # This and the next: chunk payloads, including resent ones.
     uploaded_bytes: int

@@ -3,7 +3,7 @@
 A record's `digest` is the SHA-256 of the previous digest and its line up to that key. A line that a
 crash left incomplete stays in the file, and enters the chain whole. See journal/site-policy.md.
 
-The previous digest is hashed in hexadecimal, at first as 64 zeros, and the line up to `,"digest"`.
+The previous digest is in hexadecimal, at first 64 zeros. The hashed line ends before `,"digest"`.
 """
 
 import fcntl

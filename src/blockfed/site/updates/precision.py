@@ -1,4 +1,10 @@
-"""Selects the most exact of the allowed upload encodings that meets the round's deadline."""
+"""Selects the most exact of the allowed upload encodings that meets the round's deadline.
+
+A site uses the most exact allowed encoding whose upload fits 1.2 times before the earliest deadline
+that any can meet. It takes its link's rate from its last upload, or else from a probe. Without a
+leader, it repeats its last choice. `Submission.encoding` and the ledger record the choice, and the
+update ID does not depend on it.
+"""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Reads and damages a replica's `chunks/` by docs/storage.md, without the replica's own reader."""
+"""Reads and damages a replica's `chunks/` by its format, without the replica's own reader."""
 
 import contextlib
 import os

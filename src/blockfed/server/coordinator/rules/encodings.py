@@ -1,10 +1,5 @@
 """Which encodings an update may have, while the operator changes them. Pure.
 
-A site uses the most exact allowed encoding whose upload fits 1.2 times before the earliest deadline
-that any can meet. It takes its link's rate from its last upload, or else from a probe. Without a
-leader, it repeats its last choice. `Submission.encoding` and the ledger record the choice, and the
-update ID does not depend on it.
-
 A declaration names an allowed encoding, or is refused as `schema_mismatch`. Each frame has that
 one, or an exact one that takes no more bytes. An update is refused as `non_finite_value` if it has
 a NaN or an infinity, if a delta overflows the encoding, or if a payload or a scale is malformed.
