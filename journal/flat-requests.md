@@ -57,3 +57,20 @@ A run must not wait for a source that blocks. So a source marks each frame after
 `python -m benchmarks.link_emulator --megabytes 60 --bare bbr:8` emulates 50 Mbit/s with a round trip of 60 ms. It showed a cost of one kept change.
 With the message in the head's packet, a submit without loss took 7.44-7.76 s in ten runs, and otherwise 7.36-7.51 s in eleven. I did not find the mechanism; BBR's start-up has one packet less to measure.
 So the two share a packet only on a short path.
+
+Afterwards, in Mbit/s, with all twelve runs side by side on a loaded machine:
+
+| | Fetch, 0.3.1 | Fetch | Submit, 0.3.1 | Submit |
+|---|---|---|---|---|
+| 1% loss | 45.0, 45.4, 45.8 | 44.2, 44.6, 45.1 | 41.5, 42.3, 44.4 | 42.8, 42.1, 43.8 |
+| 0.1% loss, CONNECT proxy | 45.8, 45.9, 46.0 | 43.6, 44.8, 46.0 | 34.7, 39.7, 39.1 | 42.1, 43.2, 37.6 |
+
+## Other workloads
+
+`python -m benchmarks.other_workloads`, one run of each with 2 workers on a loaded machine, before the kept changes. The p99 and the servers' CPU time, in seconds:
+
+| | 0.3.1 | This release |
+|---|---|---|
+| A small model, 400 sites | 5.1, 10.6 | 3.3, 7.4 |
+| 3,000 blocks | 16.2, 33.3 | 11.9, 20.0 |
+| `tuvara-day`, 200 sites | 22.9, 42.2 | 22.4, 37.0 |

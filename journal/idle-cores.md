@@ -22,3 +22,47 @@ At 94a20d2a. Seconds of rounds 2 and 3, or for lossless of round 2:
 
 The third row shows the limit of an int4 upload. Its bytes arrive within 1.9 s, all at about the same time. Then four batches of 100 follow one another, for 0.45 s each.
 In a profile with 24 workers, the leader was busy for 60-88% of each batch. A third of that served the sites' calls, a tenth parsed 9,600 summaries, and a sixth validated and recorded the updates.
+
+## Pipelined admission, and a checksum in the cache
+
+- With [pipelined admission](alternatives/pipelined_admission.patch), only 50 or 100 sites upload at once, and each completion admits the next one. It needs staging for the complete uploads too, here 1 GiB for each worker.
+- Its second switch defers the replies to accepted sites until the last batch, so that their next calls fall in the commit.
+- The decoder can [take the result's XXH3](alternatives/fused_step_checksum.patch) from each tile in the L1 cache, and also write the result past the caches.
+
+At b1a33e6c, in seconds as above:
+
+| | p99 | Upload | Download | Server CPU | Site CPU |
+|---|---|---|---|---|---|
+| int4 | 7.4, 7.4 | 3.6, 3.7 | 3.2, 3.1 | 78, 73 | 82, 83 |
+| **100 at once** | **6.4, 6.4** | 3.1, 2.9 | 2.7, 2.8 | 64, 64 | 77, 77 |
+| That with the fused checksum | 7.1, 6.6 | 3.4, 3.1 | 3.1, 2.8 | 73, 67 | 82, 78 |
+| Also streamed stores and deferred replies | 6.7, 6.7 | 3.0, 3.1 | 3.0, 3.1 | 66, 67 | 83, 82 |
+| 50 at once, fused and streamed | 6.5, 6.5 | 2.9, 2.8 | 3.0, 3.0 | 67, 65 | 83, 80 |
+| Only deferred replies and the fused checksum | 7.5, 7.6 | 3.8, 4.0 | 3.3, 2.9 | 74, 73 | 83, 81 |
+| Lossless | 18.4 | 8.7 | 9.1 | 243 | 246 |
+| Fused | 18.3 | 8.5 | 9.2 | 233 | 254 |
+| Fused and streamed | 18.5 | 9.1 | 8.7 | 234 | 253 |
+| Also 60 at once | 18.2 | 9.2 | 8.3 | 230 | 245 |
+
+**Only pipelined admission gains: 0.7 s of an int4 upload, and about 11% of its round.** My guess that the second pass over a result comes from memory was wrong, or it costs too little to measure.
+
+It is still a patch, because it is unsafe as measured: 100 slow or stalled sites would keep all others waiting, perhaps beyond the deadline. What a product needs:
+
+- An upload counts towards the limit only for about 0.5 s, a batch's duration, and the limit ends near the deadline.
+- The deterministic simulation runs it with a low limit.
+- The simulator's default staging holds 140 updates in any encoding, which for int4 is far below a real worker's default.
+
+## What limits each target
+
+[pass_costs.py](alternatives/pass_costs.py) on that machine, in CPU s per GB of cold payload: alone, and the median with 32 processes at once.
+
+| AES-GCM | BLAKE3 | Lossless fold | Lossless step | int4 fold | int4 step | XXH3 | Copy |
+|---|---|---|---|---|---|---|---|
+| 0.24, 0.58 | 0.27, 0.63 | 0.22, 0.45 | 0.20, 0.62 | 0.18, 0.71 | 0.46, 2.33 | 0.05, 0.21 | 0.05, 0.23 |
+
+So with all vCPUs busy, arithmetic costs about twice as much, and a pass over memory four to five times. The following sums use the second figures.
+
+- **Lossless, 2x.** A round of 10.3 s has at most 330 CPU s. The wire floor takes 214, and BLAKE3, the fold and the step 102 for their 60 GB. That leaves 14 for checksums, the commit and every decision.
+- **Server CPU, 0.6.** That allows 160 s. The floor's half and the fold take 134, and the replicas and etcd at least 11.
+- **int4, 3x.** A round of 3.8 s would have 3.1 s outside the commit. The leader's four batches take 1.8 s. The download's floor, steps and BLAKE3 take 57 CPU s, or 1.8 s more.
+- **A first round** also has 9,600 handshakes, as does every real round. In one loaded process, a connection cost both ends 6 ms, of which OpenSSL's handshake had 40%.

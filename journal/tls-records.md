@@ -34,7 +34,7 @@ I therefore expected a round to become 20-30% faster. **It did not.** Lossless `
 | OpenSSL | 19.0, 18.5 | 9.2, 8.8 | 9.0, 9.0 | 245, 243 | 253, 264 |
 | Our own | 17.0, 18.4 | 7.9, 8.4 | 8.4, 9.2 | 204, 214 | 239, 256 |
 
-The servers saved 14%, the sites 4%, and the round 6%. So with all cores busy, [instructions are not the limit](idle-cores.md).
+The servers saved 14%, the sites 4%, and the round 6%. With all cores busy, [passes over memory slow down the most](idle-cores.md#what-limits-each-target), and the copies that it removes stay in the cache.
 
 ## Decision
 
