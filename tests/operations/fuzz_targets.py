@@ -71,6 +71,10 @@ class MemoryStream:
     async def write(self, prefix=b"", payload=b""):
         self.output += prefix + bytes(payload)
 
+    async def write_run(self, pieces, payload_size):
+        while pieces:
+            await self.write(*pieces.pop(0))
+
     def take_buffered_bytes(self, size):
         return self.take_bytes(size) if size <= len(self.content) else b""
 

@@ -51,9 +51,8 @@ def check_caller_version(peer: Peer, query: str) -> Peer:
 
 def check_server_version(address: Address, head: Head) -> None:
     """Raise if the reply with `head` comes from a server that is too old."""
-    release, version = parse_version(head.headers.get(b"blockfed-version", b"").decode("latin-1"))
-    if version < PROTOCOL_VERSION:
-        check_protocol_version(f"server {address}", release, version)
+    value = dict(head.headers).get(b"blockfed-version", b"")
+    check_protocol_version(f"server {address}", *parse_version(value.decode("latin-1")))
 
 
 @functools.lru_cache(maxsize=MAX_LOGGED_CALLERS)
