@@ -95,8 +95,7 @@ def test_concurrent_leases_share_writes():
 
 
 def test_write_of_the_driver_overtakes_queued_requests():
-    async def count_earlier_writes(state_store):
-        deadline = state_store.state.deadline
+    async def count_earlier_writes(state_store, consensus):
         writes = [
             asyncio.create_task(
                 state_store.change_state(lambda s: s.replace(deadline=s.deadline + 1), None)
@@ -104,12 +103,16 @@ def test_write_of_the_driver_overtakes_queued_requests():
             for _ in range(100)
         ]
         await writes[0]
+        written_keys = []  # further writes may end before this task wakes, here and below
+        consensus.write_observers.append(lambda write: written_keys.extend(write.puts))
         await state_store.save_placement(state_store.placements[DEFAULT_GROUP_NAME])
-        return round(state_store.state.deadline - deadline)
+        assert not writes[-1].done()
+        return written_keys[: written_keys.index("placement")].count("state")
 
     async def scenario(simulation):
         state_store = (await get_context(simulation)).state_store
-        assert await run_on_leader(simulation, count_earlier_writes(state_store)) <= 2
+        counting = count_earlier_writes(state_store, simulation.cluster.consensus)
+        assert await run_on_leader(simulation, counting) <= 1
 
     run_until_checked(scenario)
 
