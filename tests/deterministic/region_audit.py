@@ -26,6 +26,8 @@ class RegionAuditor:
         self._fail = cluster.scheduler.record_failure
         self._upload_sites = {}  # by upload ID
         self._folding_groups = {}  # by batch ID
+        self._round_sites = {}  # by the ID of each batch of the open round
+        self._reduced_sites = None  # all of those when the round's first sum crossed regions
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.fabric.transfer_observers.append(self._observe_frame)
         cluster.consensus.write_observers.append(self._observe_write)
@@ -36,7 +38,10 @@ class RegionAuditor:
 
     def _observe_write(self, transaction):
         values = [value for key, value in transaction.puts.items() if key.startswith(BATCH_PREFIX)]
+        if BATCH_PREFIX in transaction.deleted_prefixes:
+            self._round_sites, self._reduced_sites = {}, None
         for batch in map(BatchRecord.decode, values):
+            self._check_late_updates(batch)
             group_names = self._folding_groups.get(batch.batch_id, set())
             if batch.updates and group_names != {batch.group_name}:
                 detail = f"a batch of {batch.group_name!r} was folded in {sorted(group_names)}"
@@ -46,6 +51,13 @@ class RegionAuditor:
             self.counts["fallback_updates"] += len(regions) - regions.count(region)
         if values:
             self._check_live_batches()
+
+    def _check_late_updates(self, batch):
+        """No restricted update joins a round whose sums have crossed: a retry would reveal it."""
+        sites = self._round_sites[batch.batch_id] = {update.site for update in batch.updates}
+        restricted_sites = sites & self._cluster.config.allowed_regions.keys()
+        if self._reduced_sites and (late_sites := sorted(restricted_sites - self._reduced_sites)):
+            self._fail("store", f"residency: {late_sites} joined a round whose sums have crossed")
 
     def _check_live_batches(self):
         """The void that removes a site's update is recorded before another group accepts one."""
@@ -76,6 +88,9 @@ class RegionAuditor:
             self.cross_region_bytes[path] += len(frame.payload)
             if path == workers.READ_ACCUMULATORS.path:
                 self._check_sum_frame(source, target, frame)
+                is_of_open_round = self._round_sites.keys() >= {*request.last_batch_ids.values()}
+                if is_of_open_round and self._reduced_sites is None:
+                    self._reduced_sites = set().union(*self._round_sites.values())
 
     def _is_excluded(self, site, region):
         return region not in self._cluster.config.allowed_regions.get(site, [region])

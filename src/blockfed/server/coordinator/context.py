@@ -116,6 +116,13 @@ class LeaderContext(LeaderTerm):
     def model_transfer_timeout(self) -> float:
         return COMMAND_TIMEOUT_SECONDS + self.layout.size / MIN_COMMAND_BYTES_PER_SECOND
 
+    @property
+    def spans_regions(self) -> bool:
+        """Whether a sum or a candidate can reach a worker or a replica of another region."""
+        regions = {self.groups[name].region for name in self.state_store.placements}
+        replica_regions = self.state_store.state.replica_regions.values()
+        return any(regions) and len(regions.union(replica_regions)) > 1
+
     def ensure_group(self, worker: WorkerInfo) -> WorkerGroup:
         """Return the group of `worker`, which its first worker creates."""
         if (name := worker.group_name) not in self.groups:

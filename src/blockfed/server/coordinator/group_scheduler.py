@@ -87,11 +87,12 @@ class GroupScheduler:
         context, group, open_round = self._context, self._group, self._context.state_store.round
         if cutoff is None and not group.uploads.is_batch_due(context.federation.cluster, now):
             return False
-        max_count = None if open_round.is_sealed else 3 * MAX_BATCH_UPDATES  # some may be claimed
+        # More than one batch, because some uploads may be claimed.
+        max_count = None if open_round.may_defer_uploads else 3 * MAX_BATCH_UPDATES
         uploads = [
             upload
             for upload in group.uploads.list_complete_uploads(max_count)
-            if open_round.can_accept_update(upload.site, upload.declaration)
+            if open_round.can_accept_upload(upload)
             and (cutoff is None or upload.completed_at <= cutoff)
         ]
         if group.assignment and (batch := select_batch(uploads)):

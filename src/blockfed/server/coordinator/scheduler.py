@@ -212,6 +212,11 @@ class RoundScheduler:
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store
         accepted_sites, is_paused = state_store.round.updates, state_store.is_idle
+        if state_store.round.reduced_update_ids:
+            uploads = state_store.updates.uploads_by_site.values()
+            self._context.schedule.excused_sites[None] = {
+                upload.site for upload in uploads if not state_store.round.can_accept_upload(upload)
+            }
         is_complete = is_transition_due(state_store) or (
             state_store.state.settings.rounds.close_when_complete
             and self._context.schedule.has_all_sites(state_store.training_sites, accepted_sites)

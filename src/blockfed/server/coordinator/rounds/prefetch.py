@@ -55,7 +55,7 @@ class CandidatePrefetcher:
             return {}
         if not self._context.aggregation.can_finalize_early:
             return {}
-        if len({assignment.group.region for assignment in self._context.list_assignments()}) > 1:
+        if self._context.spans_regions:
             return {}  # each early candidate would send sums and steps across regions
         counts = state_store.round.contributor_counts
         if not self.is_deadline_near(now):

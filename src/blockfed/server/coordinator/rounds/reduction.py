@@ -22,6 +22,7 @@ from blockfed.protocol.workers import (
     WorkerInfo,
 )
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.records import BatchRecord
 from blockfed.server.coordinator.rounds.commit import Candidate, build_round_version
 from blockfed.server.coordinator.rules.reduction import Link, list_root_candidates, select_root
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
@@ -62,6 +63,10 @@ class Reducer:
         buffer_only_blocks = sealed.buffer_weights.keys() - sealed.parameter_weights.keys()
         chunks = context.layout.get_trainable_chunks(sealed.buffer_weights, buffer_only_blocks)
         roots = {chunk.index: select_root(candidates[chunk.block], chunk.index) for chunk in chunks}
+        if roots and context.spans_regions and not context.state_store.round.may_defer_uploads:
+            # Before the first sum is sent, so that a later leader defers the same uploads.
+            start = BatchRecord(batch_id=context.issue_sequence_id(), starts_reduction=True)
+            await context.state_store.record_batch(start, {}, lambda: True)
         context.set_activity("the workers to compute the new version")
         replies = await run_all(
             self._finalize_group(name, assignments, sealed, roots) for name in assignments

@@ -34,6 +34,7 @@ from blockfed.server.coordinator.rules.encodings import check_upload_encoding
 from blockfed.server.coordinator.rules.guard import OutlierFilter
 from blockfed.server.coordinator.rules.lifecycle import Event, UpdateTable
 from blockfed.server.coordinator.rules.metrics import average_training_metrics
+from blockfed.server.coordinator.rules.uploads import PendingUpload
 
 Norms = Mapping[str, float]  # by block
 
@@ -59,6 +60,8 @@ class OpenRound:
         self.guard = OutlierFilter(layout, parent.ledger)
         self._metric_bytes = 0
         self.sealed_sections: tuple[SectionId, ...] = ()
+        # By site, once a commit has begun to send sums across regions: the updates in those sums.
+        self.reduced_update_ids: dict[str, str] = {}
 
     @property
     def is_sealed(self) -> bool:
@@ -84,15 +87,31 @@ class OpenRound:
         extension_count = sum(e.version_number > base_number for e in self.layout.extensions)
         return self.number - 1 - base_number - extension_count
 
-    def can_accept_update(self, site: str, declaration: Declaration) -> bool:
-        """Return False if the update must wait for the next round."""
-        return not self.is_sealed or self.has_sealed_update(site, declaration)
+    @property
+    def may_defer_uploads(self) -> bool:
+        return self.is_sealed or bool(self.reduced_update_ids)
+
+    def can_accept_upload(self, upload: PendingUpload) -> bool:
+        """Return False if `upload` must wait for the next round.
+
+        A repeated commit must add no update with `allowed_regions`, because another region could
+        subtract the first attempt's sums or steps from the second's.
+        """
+        if self.is_sealed:
+            return self.has_sealed_update(upload.site, upload.declaration)
+        return not self.reduced_update_ids or all(
+            self.reduced_update_ids.get(member.site) == member.declaration.update_id
+            for member in (upload.compaction.members if upload.compaction else [upload])
+            if member.allowed_regions
+        )
 
     def append_batch(self, batch: BatchRecord, sites: Mapping[str, SiteRecord]) -> None:
         self.batch_count += 1
         if batch.sealed_sections:
             self.sealed_sections = batch.sealed_sections
             self.table.apply_round_event(Event.SEAL)
+        if batch.starts_reduction:
+            self.reduced_update_ids = {site: u.update_id for site, u in self.updates.items()}
         if batch.discards_accumulators:
             self._discard_accumulators(batch.voided_groups or tuple(self.last_batch_ids))
         for update in batch.updates:

@@ -23,7 +23,8 @@ class Schedule:
             max(duration_seconds / 5, MIN_EXTENSION_SECONDS), MAX_EXTENSION_SECONDS
         )
         self._awaited_until: dict[str, float] = {}  # by site
-        self.excused_sites: dict[str, set[str]] = {}  # by lost group; no other site waits for them
+        # No other site waits for these. By lost group, or None for those with a deferred upload.
+        self.excused_sites: dict[str | None, set[str]] = {}
         self.due_at: float | None = None
         self._cutoff: float | None = None
         self._restart_counts: Counter[str] = Counter()  # by cause

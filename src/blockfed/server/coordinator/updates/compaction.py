@@ -40,7 +40,8 @@ async def run_compactions(context: LeaderContext, group: WorkerGroup) -> NoRetur
             context.state_store.round.has_lost_updates or not context.state_store.round.is_sealed
         )
         uploads = group.uploads.select_compaction() if is_enabled else []
-        if not uploads or group.assignment is None:
+        is_deferred = not all(map(context.state_store.round.can_accept_upload, uploads))
+        if not uploads or is_deferred or group.assignment is None:
             await context.scheduler_signal.wait(TICK_SECONDS)
             continue
         try:

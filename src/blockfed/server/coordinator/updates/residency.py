@@ -61,7 +61,9 @@ def _collect_restrictions(
     context: LeaderContext, excluded_site: str, block: str
 ) -> dict[str | None, list[Collection[str]]]:
     """Return, by region, the `allowed_regions` of the accepted and pending updates of `block`."""
-    members, uploads = context.updates.members.items(), context.updates.uploads_by_site.items()
+    # Once the open round's sums have crossed, a new upload counts in the next round.
+    members = () if context.state_store.round.may_defer_uploads else context.updates.members.items()
+    uploads = context.updates.uploads_by_site.items()
     restrictions: dict[str | None, list[Collection[str]]] = defaultdict(list)
     for site, group_name, regions, counts in itertools.chain(
         ((s, m.group_name, m.allowed_regions, m.update.example_counts) for s, m in members),
