@@ -27,7 +27,14 @@ On emulated links with real TCP, no site sent or received 0.05 M across regions 
 
 **The prediction is weak when attendance varies.** An independent run had 6 sites restricted to one region, 6 to another and 6 unrestricted, about half of them
 in each round. In 71 rounds, 78 blocks were held as `region_policy`, and only 2 updates were refused. So one or two sites can hold a block for all.
-Without masking, two small restricted sums can meet only if a third region's sum first raises one of them to K sites. That reduction in two steps is not built.
+That run had two regions. Each hold therefore had fewer than K sites on both sides, and neither region could have advanced the block alone.
+A refusal would only have cost the update's other blocks too. With a third region the block could advance, and these options were rejected on paper:
+
+| Option | Reason |
+|---|---|
+| One restricted region adds the third's sum to reach K, and sends the total to the other | It could subtract that total from each version, and would learn the other's small sum. |
+| A conflicting upload waits instead | Two regions can wait for each other over different blocks, until whole updates are stale. |
+| Leave the conflicting sums out of that block | The best one, but not built: the ledger, outcomes, thresholds and guard assume that an update counts in each of its blocks that advances. |
 
 ## What failed
 
@@ -38,4 +45,4 @@ Without masking, two small restricted sums can meet only if a third region's sum
   worker answer beside the last check of the envelopes. A loss between the seal and the vote still holds the blocks of members that cannot resend.
   Reducing before the seal, with a backup in another region, would close that window, but costs M more across regions.
 - **Both refusals of that independent run came seconds after an outage.** The probable cause was that the leader still counted the region's sites in their fallback.
-  A site now counts in every region that it has used.
+  A site now counts in every region that it has used. Updates whose sums have already crossed cause no refusal either, as the new one counts in the next round.

@@ -34,7 +34,24 @@ each replica reads it from its own region's workers. The roots of a block are, i
 The remaining candidates take the chunks in turn. Without one, the block is held as `region_policy`.
 
 There are no early votes across regions. Each candidate would cost 2 M of sums and 2 M of steps for its blocks, and the
-budget of 6 M leaves no room for a second one. Groups of one region keep them.
+budget of 6 M leaves no room for a second one. Groups of one region keep them, unless a replica names another region.
+
+### A repeated commit
+
+A failed commit reopened the round. Two sums of one group, each of at least K sites, could then differ by one update
+with `allowed_regions`. The leader now appends a `starts_reduction` record before the first sum crosses. After it, a
+restricted update that the round did not have waits for the next round, as if the first attempt had succeeded, and no
+site waits for it. Other updates still join. The cost is one etcd write in each unmasked round, which was not measured.
+
+| Option, rejected on paper | Reason |
+|---|---|
+| Make the second attempt's root an allowed region | Both candidates reach every region, and they differ by the same update. |
+| Seal the round, as with masking | A region's loss during the commit would hold the blocks of all members that cannot resend. |
+| Write the record only if the round has a restricted update | The late update can be the first one. |
+| No record: a new leader defers every restricted update | Each failover would cost those sites a round. |
+
+The auditor rejects a batch that adds a restricted site after the round's first sum has crossed. It watches the frames,
+not the record, and `test_region_retries.py` shows that it fails without the rule.
 
 ## The loss of a group
 
@@ -80,15 +97,16 @@ take the staging memory from the sites that the round awaits. That follows from 
   7.03 s. The guess was a slower scheduler, but 16 seeds gave 3.3-7.3 s before the change and 3.5-7.0 s after it. A new
   leader offered its predecessor's routing although it knew one worker to be silent. Delaying that offer gives 3.5-5.3 s.
 - **A leader that was cut off for 2.8 s, and kept its term, voided a healthy group** (1 of 540 seeds, with a `worker_timeout`
-  of 1.5 s). After a slow etcd write, the workers now get one more timeout to register.
+  of 1.5 s). After a slow etcd write, the workers now get one more timeout to register. The regression test showed that
+  this missed a write that was still waiting, which now counts too.
 - **A lost group was retired at once** if its workers shared a node name with another group's. Addresses are now compared.
 
 ## Limits
 
-- With disjoint `allowed_regions` and irregular attendance, the hold is the usual outcome, not the refusal: 18 sites, of which
-  about half took part in each round, had 78 `region_policy` holds and 2 refusals in 71 rounds.
-- A commit that is repeated after a failure sends the groups' sums again. Two sums of at least K sites can then differ by
-  one update, which a root that kept both could compute. Replicas could already do so with two candidates.
+- With disjoint `allowed_regions` and irregular attendance, [the hold is the usual outcome](region-choice.md#allowed_regions), not the refusal.
+- A void after the first attempt can still remove updates from a sum that has crossed: by a group's loss, a revocation, a
+  rollback or an extension. The root can subtract those that return, or that fall back to its own region, and learns the
+  sum of the rest. Preventing that would drop accepted updates, or forbid unrestricted sites their fallback. Masking prevents it.
 - With two regions, a root that knows its own sum can derive the other region's from the published step. The policy
   restricts what is sent, and K what is published.
 - A persisted update does not follow a worker that restarts in another group.

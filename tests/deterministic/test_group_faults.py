@@ -1,6 +1,8 @@
 """What a fault of one group, or of a link between two, costs the other groups."""
 
 import asyncio
+from dataclasses import replace
+from unittest import mock
 
 import pytest
 
@@ -8,6 +10,7 @@ from blockfed.protocol import control, membership
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
 from blockfed.server.coordinator.workers.admission import Admission
 from tests.deterministic import test_operator_commands
+from tests.deterministic.regions import create_region_config, run_with_regions
 from tests.deterministic.test_operator_commands import run_until_checked, wait_for_record
 from tests.deterministic.test_regions import run_scenario
 from tests.deterministic.test_regressions import connect_operator
@@ -144,3 +147,45 @@ def test_group_is_retired_once_its_workers_are_revoked():
         assert {group.name for group in get_context(simulation).list_known_groups()} == {"eu", "us"}
 
     run_scenario(scenario)
+
+
+def test_lost_group_is_kept_while_another_group_has_its_workers_node_name():
+    async def scenario(simulation):
+        await wait_for_record(simulation, 1)
+        simulation.auditor.faulty_regions.add("asia")
+        for node in list_workers(simulation, "asia"):
+            node.crash()
+        context = get_context(simulation)
+        await simulation.wait_until(lambda: not context.groups["asia"].is_active, "asia is lost")
+        await wait_for_record(simulation, context.state_store.round.number)
+        placements = context.state_store.placements
+        placement, live_address = placements["asia"], placements["us"].workers[0].address
+
+        def can_retire_with_address(address):
+            workers = tuple(worker.replace(address=address) for worker in placement.workers)
+            with mock.patch.dict(placements, asia=placement.replace(workers=workers)):
+                return context.can_retire_group("asia")
+
+        assert can_retire_with_address(live_address)
+        assert not can_retire_with_address(live_address.replace(host="127.0.0.2"))
+        simulation.region_injector.heal_region("asia")
+
+    run_scenario(scenario)
+
+
+def test_group_that_registers_late_after_the_leaders_own_outage_is_not_voided():
+    async def scenario(simulation):
+        await accept_all_sites(simulation)
+        context, leader = get_context(simulation), simulation.cluster.find_leader()
+
+        simulation.injector.stop_store(leader, 3.5)
+        simulation.region_injector.block_links(list_workers(simulation, "asia"), [leader], 5)
+        await asyncio.sleep(10)
+
+        assert get_context(simulation) is context
+        assert list_resending_sites(simulation) == set()
+        await set_paused(simulation, False)
+
+    config = create_region_config()
+    cluster = config.cluster.replace(worker_timeout_seconds=1.5, leader_timeout_seconds=5)
+    assert run_with_regions(0, replace(config, cluster=cluster), scenario).failures == []

@@ -1,7 +1,5 @@
 """A repeated commit reveals no update of a site with `allowed_regions`."""
 
-import asyncio
-
 import pytest
 
 from blockfed.protocol import replicas

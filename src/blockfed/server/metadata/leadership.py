@@ -55,7 +55,8 @@ class Leadership:
         self.replica = record.replica
         self.epoch = record.epoch
         self.is_lost = False
-        self.resumed_at = -math.inf  # the end of the last write that had to wait for a quorum
+        self._resumed_at = -math.inf
+        self._write_start_times: list[float] = []  # of the pending writes, the oldest first
         self._store = store
         self._timeout = timeout
         self._record = record
@@ -67,6 +68,13 @@ class Leadership:
         self._changed = Signal()  # a write has ended
         self._requested = Signal()  # separate, so that a request wakes no other request
 
+    @property
+    def resumed_at(self) -> float:
+        """The end of the last write that had to wait for a quorum, or now while one waits."""
+        now, start_times = get_monotonic_time(), self._write_start_times
+        is_waiting = start_times and now - start_times[0] > self._timeout / 2
+        return now if is_waiting else self._resumed_at
+
     async def write_transaction(self, transaction: Transaction) -> bool:
         """Apply `transaction`. Returns False if one of its own comparisons failed.
 
@@ -77,7 +85,7 @@ class Leadership:
         fenced = _add_fence(transaction, self._record, self._record)
         if fault := find_size_fault(fenced, MAX_KEY_PREFIX_BYTES):
             raise RequestError(ErrorCode.TOO_LARGE, f"etcd cannot store the change: its {fault}")
-        started_at = get_monotonic_time()
+        self._write_start_times.append(started_at := get_monotonic_time())
         try:
             return await run_on_loop(self._store_loop, self._write_serially(transaction))
         except BaseException:
@@ -85,8 +93,8 @@ class Leadership:
             self._requested.notify()
             raise
         finally:
-            if (now := get_monotonic_time()) - started_at > self._timeout / 2:
-                self.resumed_at = now
+            self._resumed_at = self.resumed_at
+            self._write_start_times.remove(started_at)
             self._changed.notify()
 
     async def end_term(self, transaction: Transaction, skipped_epoch_count: int) -> NoReturn:
