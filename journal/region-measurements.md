@@ -32,6 +32,7 @@ The last row has three changes, which were not measured separately.
 
 | Sites | M, MB | Across regions, MB | In M |
 |---|---|---|---|
+| 100 | 144 | 435-437 | 3.03 |
 | 100 | 24 | 74 | 3.1 |
 | 400 | 12 | 49 | 4.1 |
 | 1,000 | 4.8 | 38, 49, 32 | 6.6-10.3 |
@@ -40,6 +41,23 @@ The last row has three changes, which were not measured separately.
 The guess that the bytes do not depend on the site count was wrong for small models. Sums and steps take about 3 M. The rest is 17-49 kB for each site,
 which polls the one leader, receives its manifest, and ranks the regions again with new TLS handshakes. The split was not measured.
 At full size, the 4,000 sites' share would be 0.08 M, and their larger manifests an estimated 0.2-0.5 M.
+
+## Turnaround, roots and subgroups
+
+`python -m benchmarks.regions turnaround roots groups --sites 100 --scale 0.06 --workers 8 --site-processes 4` ran once, on 32 cores
+whose load rose from 3 to 26. Each cell has two rounds.
+
+| Variant | p99, s | Against one region | Commit, s | Server CPU, s |
+|---|---|---|---|---|
+| One region, without the relay | 5.2, 5.5 | | 0.7, 1.0 | 23, 23 |
+| 10 Gbit/s | 8.1, 8.6 | 1.55x in each region | 1.9, 2.0 | 33, 33 |
+| 1 Gbit/s | 7.2, 8.3 | 1.42-1.44x | 1.9, 1.9 | 27, 32 |
+| 1 Gbit/s, one root region | 8.6, 9.1 | 1.65x | 2.5, 2.5 | 32, 35 |
+| One region, three groups | 7.3, 6.3 | 1.27x | 1.1, 1.1 | 32, 26 |
+
+- The target of 1.25x is **missed** at this size. Round trips do not shrink with the model, and the order of the two rates is noise.
+- A root for each chunk commits 0.6 s sooner than one root region, with the same bytes.
+- Three groups do not help 8 workers. The 128 worker cores for which they were proposed were not measured.
 
 ## What the checks found
 
@@ -77,3 +95,12 @@ The other regions waited 30 and 22 s longer, which **misses** the 15 s. Six of 1
 even after the loss has been detected. One machine hides this. Serving a region's own sites first was not tried.
 
 Then every server lost power and restarted. Versions 1 to 3 had their digests, and were exported whole.
+
+### Full size failed, so the first question is open
+
+At commit 399795de, the kernel killed both workers of `asia` at the first cutoff, at 7.9 of 8.2 GB, and all four of `eu` in the second round. Those of `us` peaked at 5.3-5.8 GB.
+The cluster was sized wrongly: with 4,500 MiB of staging for each worker, as if the 7 M beside it were divided among all 13. Each region needs its own 7 M,
+which is 8.4 GB for each of two workers. A new run needs at least 6 such machines in each region, or less staging.
+
+Both rounds still committed, with 340 and 280 updates and no wrong value. All 60 sites of `asia` counted in the second. The checker reported P7 for exactly
+the 120 updates of `eu`, which were waiting for a third round when the run ended.
