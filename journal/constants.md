@@ -48,8 +48,9 @@ bitsandbytes 0.51 (NF4, int8) and torchao 0.18 were checked by hand, on a CPU. N
 | 300M | 0.153, 0.139 | 1,008, 955 | 0.71, 0.73 | 0.310, 0.328 | 43.1, 43.1 |
 | 1B in 256 tensors, one replica | 0.133, 0.139 | 544, 541 | 0.35, 0.39 | 0.620, 0.703 | 45.0, 45.1 |
 | 4B in 256 tensors, one replica | 0.136, 0.116 | 483, 497 | 0.41, 0.38 | 0.705, 0.693 | 45.0, 45.4 |
+| The same | 0.242, 0.157 | 504, 515 | 0.53, 0.51 | 0.793, 0.818 | 45.0, 45.4 |
 
-Only 4B ran with the projections. There, the start of a job took 5.5 CPU seconds longer. What still grows with the base is a site's
+Only 4B ran with the projections. There, the start of a job took 5.5 and 8.4 CPU seconds longer. What still grows with the base is a site's
 work for each tensor, and a replica's listing of its directory after each commit.
 
 In `examples/lora.py`, three sites took `all-MiniLM-L6-v2` from an accuracy of 0.41-0.47 to 1.00 on generated reports with unseen findings. Only the

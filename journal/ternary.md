@@ -49,11 +49,23 @@ on a small model, where an unbounded gain in both directions had failed.
   its group, and below 2 the error stays smaller than the group.
 - **Do not read -0.04 as "better than float32".** The likely cause is a larger effective step, which this task rewards because its learning rate was not tuned.
   That was not tested. The format is 0.03-0.04 behind in round 5, 0.001 behind on the reference task on average, and 0.007 behind on DistilGPT2.
-- The fifth format was chosen after the first results, and ran on the same three seeds. No new seed ran at 21M, and no larger model or GPU was available.
+- The fifth format was chosen after the first results, and ran on the same three seeds. New seeds follow below. No larger model or GPU was available.
 - The study has its own quantizers. On a million heavy-tailed values, the product's steps equal theirs, and its uploads differ by 0.2% of the norm.
 
 Wrong guesses: that two residuals would pass, as they had at 0.66M; and that any enlarged scale is unsafe with momentum. The earlier failure (+0.37 in one of two
 seeds) had an unbounded gain in both directions and no residual. The chosen format has +0.009, -0.023 and -0.016 with momentum, where `s` is 0.033.
+
+## Confirmation on new seeds
+
+The chosen format ran again with the same criterion, and passed. The final losses for seeds 3, 4 and 5:
+
+| Model | float32 | Ternary | `d` | `s` |
+|---|---|---|---|---|
+| 21M | 4.5713, 4.5760, 4.5743 | 4.5312, 4.5301, 4.5284 | -0.040, -0.046, -0.046 | 0.002 |
+| 0.9M, with Nesterov momentum of 0.5 | 4.9296, 4.8967, 4.9887 | 4.9607, 4.9053, 4.9875 | +0.031, +0.009, -0.001 | 0.047 |
+
+The criterion is one-sided: at 21M, the difference is far outside the noise, in ternary's favor. On the reference task, the pathology AUC
+changed by -0.0017 with seed 8. The corpus was rebuilt from the installed packages. The control was not repeated, and momentum never ran at 21M.
 
 ## A pretrained model through a cluster
 
