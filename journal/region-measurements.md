@@ -64,7 +64,7 @@ whose load rose from 3 to 26. Each cell has two rounds.
 - 500 deterministic schedules had 800 faults of regions, 2,140 updates through a fallback, and 4,070 crossing sums with a restricted site. None broke a promise.
   In two, a restricted site started before its region had ever had a worker, and raised the error for a misspelled region. Such a site now starts after its region.
 - Three seeded bugs are detected there: a group's sum added twice, a small restricted sum that crosses, and an ignored policy. On real processes, the checker reports the first as P3.
-- Two fault runs on real processes, each with all eight faults of regions, broke no promise. One region was cut off just as another's replica restarted, and
+- Three fault runs on real processes, each with all eight faults of regions, broke no promise. One region was cut off just as another's replica restarted, and
   that replica waited 30 s for the absent peer before it started etcd.
 - **Real processes missed the 15 s that the deterministic simulation met.** Without the leader's region, the other sites waited 20 and 23 s longer; without a follower's, 6 s.
   The remaining majority is 250 ms apart, and a term began with sequential etcd requests. [After the fix](regions.md), they waited 7.0-8.9 s longer in four runs.
@@ -95,6 +95,12 @@ The other regions waited 30 and 22 s longer, which **misses** the 15 s. Six of 1
 even after the loss has been detected. One machine hides this. Serving a region's own sites first was not tried.
 
 Then every server lost power and restarted. Versions 1 to 3 had their digests, and were exported whole.
+
+### Against one region
+
+Without `--region`, delays or rate limits, the same machines had a p99 of 92.2 s in one first round at commit 399795de: 47.9 s of upload, 2.0 of commit and 42.8 of download.
+The regions thus took 1.38, 1.43 and 1.57 times as long, which **misses** 1.25. Server CPU time rose from 485 to 540 s. The links are shaped on the machines' own cores, at
+a cost that was not separated. The upload grew most; the untested guess is each admission's and batch's round trips to the leader and etcd.
 
 ### Full size failed, so the first question is open
 
