@@ -15,8 +15,10 @@ Extensions and rollbacks ran during such faults. Every run had failovers, voids,
 | After 82e62d0b, which sends frames in runs | Ternary, ternary | `allowed_regions`, extension, rollback, restore | 10 | 151 |
 | The same | int4, int8 | 0.3.1 sites, rollback | 9 | 159 |
 | 1cb6229c | Lossless, lossless | Nesterov momentum, overlapping faults, `allowed_regions`, extension, rollback | 23 | 257 |
+| ca616cdc | int8, lossless | Nesterov momentum, 0.3.1 sites, `allowed_regions`, extension, rollback, restore | 9 | 201 |
+| ca616cdc | Masked, float32 | 0.3.1 sites, `allowed_regions` | 6 | 168 |
 
-**No version was wrong, and no update counted twice.** In the three runs that logged each worker's callers and had restricted sites, none of those sent a chunk to another region.
+**No version was wrong, and no update counted twice.** In the five runs that logged each worker's callers and had restricted sites, none of those sent a chunk to another region.
 A seeded bug that omits one region's sum gave errors of over 7,000 tolerances.
 
 ## Costs that it found
@@ -26,13 +28,15 @@ A seeded bug that omits one region's sum gave errors of over 7,000 tolerances.
 - **One of those refusals was doubtful.** It came 8 s after a region's return, and that region has exactly K such sites, of which two had fallen back. It was seen once.
 - **The alert about bandwidth also fires for latency,** with rounds of 5 s and a model of 0.5 MB. It mostly named 0.3.1 sites, which get any region.
 - A persisted update counted up to three rounds late after faults of its region.
+- **An update that was accepted at the largest staleness became stale** when its region was lost, although its site ran. That void does not extend the round.
+- A restricted site's `close()` took 30 s while its region was down for 25 s.
 
 ## False alarms
 
 - Four accepted updates became stale although their region had returned. The harness had paused their sites' process.
-- An appended block was wrong by 7,000 tolerances in every round. The observer applied momentum, which that block's configuration lacked.
+- An appended block was wrong by 7,000 tolerances in every round. The observer applied momentum, which that block's configuration lacked. The corrected observer passed a new run.
 
 ## Not covered
 
 Ternary downloads were only checked for a bounded cumulative error, which would not reveal one omitted site. Nothing checked that a sum of fewer than K sites stayed in its region.
-Uploads in int8 and bfloat16, the PyTorch loops and full-size models did not run.
+Uploads in bfloat16, the PyTorch loops and full-size models did not run.

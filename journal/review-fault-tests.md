@@ -64,3 +64,4 @@ A reader who wrote none of these changes compared each changed assertion, limit,
 | | The observer belongs to no region, and a simulated site waits until its allowed region has a placement | Both change only the new workloads with regions. An earlier start raises the documented `ConfigurationError`. |
 | | A summary may lack its best and worst site | Those fields are new. The mean and the counts are compared as before. |
 | | Sites may call `/v1/regions` | As designed. |
+| 399795de..d3f47dc1 | `test_write_of_the_driver_overtakes_queued_requests` counts writes in the store | Equivalent: one queued write may still precede the driver's. |
