@@ -58,6 +58,7 @@ def test_complete_block_is_stored_early_and_the_others_near_the_deadline():
             schedule=Schedule(0, 600, 600),
             updates=SimpleNamespace(uploads_by_site=(uploads := {})),
             list_assignments=list,
+            spans_regions=False,
         )
     )
     assert voter.select_last_batch_ids(now=100) == {}
