@@ -9,6 +9,7 @@ import random
 import secrets
 import shutil
 import tempfile
+import threading
 import time
 from functools import partial
 from pathlib import Path
@@ -32,6 +33,17 @@ class _TraceHandler(logging.Handler):
     def emit(self, record):
         message = record.getMessage().replace(self._directory, "")
         self._scheduler.log_event(self._scheduler.running_loop.node.name, record.levelname, message)
+
+
+def isolate_random_function(name):
+    """Return `random`'s function, with a separate stream for threads that earlier tests left."""
+    other_threads = set(threading.enumerate()) - {threading.current_thread()}
+    seeded, unseeded = getattr(random, name), getattr(random.SystemRandom(), name)
+
+    def draw_value(*arguments):
+        return (unseeded if threading.current_thread() in other_threads else seeded)(*arguments)
+
+    return draw_value
 
 
 @contextlib.contextmanager
@@ -66,7 +78,9 @@ def simulate_environment(scheduler, is_native):
         logger = logging.getLogger("blockfed")
         replacements = [
             (time, "time", get_unix_time),
-            (secrets, "token_bytes", random.randbytes),
+            (secrets, "token_bytes", isolate_random_function("randbytes")),
+            (random, "random", isolate_random_function("random")),
+            (random, "uniform", isolate_random_function("uniform")),
             (tempfile, "_name_sequence", map(str, itertools.count())),
             (os, "listdir", lambda path: sorted(list_directory(path))),
             (os, "pwrite", partial(write_if_space, os.pwrite)),
