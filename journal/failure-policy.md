@@ -166,3 +166,19 @@ processes for each. The model is 6 MB, so resending takes almost no time.
 | Leader, partitioned | 5.5 | 7.2 |
 | Follower, paused | 0.9 | 7.7 |
 | Leader and a worker, paused | 6.9 | 12.8 |
+
+### On an idle machine, against 0.3.1
+
+Commits f8bb5e4 and d3f47dc alternated three times on 32 idle AMD EPYC cores, with `--repeats 1 --clusters 4` and new seeds, so each fault has 12 samples.
+All 2,880 updates of each commit were counted. A healthy round took 3.1-4.4 s. One sample exceeds the target of 5 s, by 0.1 s.
+
+| Lost node | 0.3.1: median | Maximum | 0.4.0: median | Maximum |
+|---|---|---|---|---|
+| Worker, killed | 0.9 | 1.3 | 1.0 | 1.1 |
+| Worker, paused | 7.9 | 8.1 | 2.7 | 3.0 |
+| Worker, partitioned | 6.4 | 7.2 | 2.8 | 3.0 |
+| Leader, killed | 3.6 | 5.4 | 3.4 | 3.8 |
+| Leader, paused | 4.2 | 8.1 | 3.3 | 4.3 |
+| Leader, partitioned | 3.7 | 6.4 | 4.0 | 5.1 |
+| Follower, paused | 0.0 | 5.1 | 0.2 | 1.4 |
+| Leader and a worker, paused | 10.1 | 13.3 | 4.1 | 5.7 |

@@ -97,3 +97,9 @@ Each site's record already has its own etcd key. Only replaced keys and revocati
 about 1 kB. After 10,000 renewals it has 941 kB, which take 2.8 ms to encode and 6.9 ms to decode. Each replica polls it four times a second, so that decoding then takes 3% of a core.
 Splitting it would gain nothing in the benchmark, and about that much after every site has renewed. It would lift the limit of 10,000 sites and the known issue of a second rotation, but it changes how followers learn of
 revocations, and backups and restores, and workers would still get the whole list.
+
+## 10,000 sites on an idle machine
+
+At b088394, `python -m benchmarks.leader_cost --sites 10000 --site-processes 20` ran three times on 32 AMD EPYC cores, within 20,000 open files.
+The first round, with its handshakes, counted every site at a p99 of 98.5, 92.5 and 86.7 s: 60-68 s for the upload, and 24-31 s for the download.
+All servers together used 265-308 CPU seconds. Each run was stopped before its second round ended, so the leader's share was not printed.
