@@ -145,3 +145,12 @@ counted in every round, under one leader, and no worker was suspended.
 
 The first round includes about 60,000 handshakes. The largest worker peaked at 1.33 GB of memory, and
 the largest replica at 0.53 GB. This run has no history check.
+
+## Release 0.4.0 on separate machines
+
+One machine cannot answer these, because its sites take half of the cores and its links have no delay:
+
+1. With 64 server cores of their own, how far is a full-size round from the wire floor, and how long is the commit, for lossless, int4 and Nesterov?
+2. Do full-size transfers fill the paths between three regions, and what does the loss of the leader's region cost?
+
+The layout is that of release 0.3.0 above, which is the smallest with 64 server cores whose site machines are not the limit.
