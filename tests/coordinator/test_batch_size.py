@@ -31,3 +31,21 @@ def test_smaller_uploads_form_larger_groups_and_batches(encoding, group_size, ba
     assert len(build_queue(encoding, group_size, 1).select_compaction()) == group_size
     assert not build_queue(encoding, batch_size - 1).is_batch_due(ClusterConfig(), 0)
     assert build_queue(encoding, batch_size).is_batch_due(ClusterConfig(), 0)
+
+
+@pytest.mark.parametrize(
+    ("batch_seconds", "worker_fraction", "expected_seconds"),
+    [
+        pytest.param(5, 1, 2, id="one group"),
+        pytest.param(0.1, 0.125, 2, id="short batches"),
+        pytest.param(1, 0.125, 8, id="long batches"),
+        pytest.param(5, 0.125, 16, id="limited by the worker fraction"),
+    ],
+)
+def test_small_group_waits_longer_for_a_batch(batch_seconds, worker_fraction, expected_seconds):
+    queue, config = build_queue(Encoding.LOSSLESS, 3), ClusterConfig()
+
+    queue.scale_batch_delay(config, batch_seconds, worker_fraction)
+
+    assert not queue.is_batch_due(config, expected_seconds - 0.1)
+    assert queue.is_batch_due(config, expected_seconds)

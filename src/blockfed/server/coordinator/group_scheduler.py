@@ -184,7 +184,7 @@ class GroupScheduler:
     async def _run_batch(
         self, assignment: Assignment, batch: list[PendingUpload], claim: contextlib.ExitStack
     ) -> None:
-        context, faults = self._context, {}
+        context, faults, started_at = self._context, {}, get_monotonic_time()
         with claim:
             if not context.state_store.round.is_sealed:
                 context.set_activity("the mask service to check a batch's envelopes")
@@ -194,6 +194,11 @@ class GroupScheduler:
             with self._group.reassign_on_error():
                 await run_batch(context, assignment, batch, faults)
         self._group.failure_count = 0
+        self._group.uploads.scale_batch_delay(
+            context.federation.cluster,
+            get_monotonic_time() - started_at,
+            len(assignment.placement.workers) / len(context.state_store.list_placed_workers()),
+        )
 
     async def _deactivate_group(self) -> None:
         """Continue the round without this group. Its sites start again in another one."""
@@ -212,8 +217,11 @@ class GroupScheduler:
             if transfer.update.group_name == group.name:
                 transfer.task.cancel()
         # The round waits for these sites only if their updates could not count in the next one.
-        if state_store.state.settings.rounds.max_staleness and not state_store.round.is_sealed:
+        rounds, now = state_store.state.settings.rounds, get_monotonic_time()
+        if rounds.max_staleness and not state_store.round.is_sealed:
             context.schedule.excused_sites[group.name] = sites
+            for gate in (g.fallback_gate for g in context.groups.values() if g is not group):
+                gate.defer_sites(sites, state_store.round.number, rounds.duration_seconds, now)
         await discard_accumulators(context, [group.name], "none of its workers is available")
         context.publish_changes(sorted(sites))
 
@@ -221,10 +229,21 @@ class GroupScheduler:
         while True:
             scaled_seconds = ADMISSION_SECONDS_PER_UPLOAD * len(self._group.uploads.by_site)
             await asyncio.sleep(max(ADMISSION_INTERVAL_SECONDS, scaled_seconds))
+            self._record_load()
             if self._group.assignment:
                 self._admit_uploads(self._group.assignment)
             self._prioritize_late_fold()
             await self._group.admission_signal.wait(TICK_SECONDS)
+
+    def _record_load(self) -> None:
+        state_store = self._context.state_store
+        self._group.fallback_gate.record_load(
+            [member.report for member in self._group.pool.members.values() if member.report],
+            state_store.round.number,
+            get_monotonic_time(),
+            is_closing=self._context.schedule.has_cutoff,
+            has_deadline=not state_store.state.settings.rounds.close_when_complete,
+        )
 
     def _prioritize_late_fold(self) -> None:
         """Throttle readers if the deadline passes during a fold, which blocks the next step."""
@@ -246,6 +265,9 @@ class GroupScheduler:
         for upload in assignment.admission.select_uploads(
             changed_uploads, now, context.schedule.deadline - now, reports, use_disks=use_disks
         ):
+            if upload.may_be_deferred and self._group.fallback_gate.is_deferred(upload.site, now):
+                upload.is_slow = False
+                continue
             claims = GrantClaims(
                 upload_id=context.issue_sequence_id(),
                 site=upload.site,

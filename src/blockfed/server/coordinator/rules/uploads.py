@@ -23,6 +23,7 @@ BYTES_PER_BLOCK = 275
 BYTES_PER_METRIC = 630
 MIN_COMPACTION_SIZE = 8  # a compaction's sums take the memory of one float32 update
 GROUPED_DELAY_FACTOR = 4  # of the batch size and delay, while compaction frees the memory
+BATCH_DURATION_FACTOR = 8  # a small group's delay, in durations of its last batch
 
 
 class PreparedUpload(NamedTuple):
@@ -94,6 +95,7 @@ class PendingUpload:
     allowed_regions: tuple[str, ...] | None = None  # None: all
     declared_staleness: int = 0  # of its base, when it began to wait; 0 if that is unknown
     is_confirmed: bool = False  # it is persisted, or was accepted before a void
+    may_be_deferred: bool = False  # its own group is lost, and it can count in the next round
     bytes_per_second: float | None = None
     avoided_workers: tuple[Address, ...] = ()  # by the plan that the site is running
     # Set by admission.
@@ -120,6 +122,7 @@ class UploadQueue:
         self.by_state: dict[UpdateState, dict[PendingUpload, None]] = defaultdict(dict)
         self.changed: dict[PendingUpload, None] = {}  # since the last admission
         self.is_blocked = False  # the last admission left an upload waiting
+        self.min_batch_delay_seconds = 0.0
         self._compactions: dict[CompactedUploads, None] = {}
         self._excluded_ids: dict[str, str] = {}  # by site: an update ID
 
@@ -200,17 +203,25 @@ class UploadQueue:
             [],
         )
 
+    def scale_batch_delay(
+        self, config: ClusterConfig, batch_seconds: float, worker_fraction: float
+    ) -> None:
+        """A batch copies the sums of a whole model, also if the group has few of the workers."""
+        self.min_batch_delay_seconds = min(
+            config.batch_delay_seconds / worker_fraction, BATCH_DURATION_FACTOR * batch_seconds
+        )
+
     def is_batch_due(self, config: ClusterConfig, now: float) -> bool:
         """Return whether to fold now. A larger batch costs less backup traffic per update."""
         complete = self.list_complete_uploads(GROUPED_DELAY_FACTOR * config.batch_size)
         if not complete:
             return False
         uploading_count = len(self.by_upload_id) - len(complete)
+        delay_seconds = max(config.batch_delay_seconds, self.min_batch_delay_seconds)
         if self.has_waiting_uploads and any(u.compaction or u.is_claimed for u in complete):
             return (
                 len(complete) >= GROUPED_DELAY_FACTOR * config.batch_size
-                or now - complete[0].completed_at
-                >= GROUPED_DELAY_FACTOR * config.batch_delay_seconds
+                or now - complete[0].completed_at >= GROUPED_DELAY_FACTOR * delay_seconds
                 or (
                     uploading_count == 0
                     and now - complete[-1].completed_at >= config.batch_delay_seconds
@@ -221,7 +232,7 @@ class UploadQueue:
             or len(complete) >= GROUPED_DELAY_FACTOR * config.batch_size
             or uploading_count == 0
             or (self.has_waiting_uploads and len(complete) >= uploading_count)
-            or now - complete[0].completed_at >= config.batch_delay_seconds
+            or now - complete[0].completed_at >= delay_seconds
         )
 
 

@@ -97,6 +97,8 @@ def _start_upload(
         upload.declared_staleness = round_number - 1 - declaration.base.number
     if context.schedule.is_excused(site.name):  # it queues behind the sites that the round awaits
         upload.declared_staleness = round_number - declaration.base.number
+        age = context.state_store.round.compute_age(declaration.base.number)
+        upload.may_be_deferred = age < context.state_store.state.settings.rounds.max_staleness
     context.updates.start_upload(upload)
     group.admission_signal.notify()
     return upload

@@ -13,6 +13,7 @@ from blockfed.protocol.workers import AnyCommand, WorkerInfo
 from blockfed.server.coordinator.rules.uploads import UploadQueue
 from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.balance import Balancer
+from blockfed.server.coordinator.workers.fallback import FallbackGate
 from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.coordinator.workers.pool import WorkerPool
 
@@ -47,6 +48,7 @@ class WorkerGroup:
         self.is_active = False  # it gets uploads: from its first placement until its loss
         self.is_recovering = False  # still collecting the grants of earlier leaders
         self.sites: set[str] = set()  # those that have used it in the open round
+        self.fallback_gate = FallbackGate()
         self.suspended_until = -math.inf
         self.failure_count = 0  # of its steps, since the last batch or commit
         self.assignment: Assignment | None = None
