@@ -27,6 +27,9 @@ from blockfed.storage.records import read_record
 
 MAX_LOCAL_WORKER_COUNT = 8
 
+StagingOption = Annotated[
+    int | None, typer.Option(parser=parse_size, metavar="SIZE", help="For each worker process.")
+]
 LocalRegionsOption = Annotated[
     list[str] | None,
     typer.Option("--region", help="Repeat to divide the replicas and workers among regions."),
@@ -49,14 +52,18 @@ def start_cluster(
         int, typer.Option(min=1, help="Worker processes for each worker directory.")
     ] = min(count_cores(), MAX_LOCAL_WORKER_COUNT),
     regions: LocalRegionsOption = None,
+    staging_memory: StagingOption = None,
+    staging_disk: StagingOption = None,
 ) -> None:
     """Run every node of the federation on this machine, until interrupted."""
     configure_logging("cluster")
-    supervise_processes(create_node_processes(directory, workers, regions or ()))
+    sizes = {"--staging-memory": staging_memory, "--staging-disk": staging_disk}
+    options = [f"{name}={size}" for name, size in sizes.items() if size is not None]
+    supervise_processes(create_node_processes(directory, workers, regions or (), options))
 
 
 def create_node_processes(
-    directory: Path, workers: int, regions: Sequence[str] = ()
+    directory: Path, workers: int, regions: Sequence[str] = (), worker_options: Sequence[str] = ()
 ) -> list[NodeProcess]:
     nodes_directory, regions = directory / nodes.NODES_DIRECTORY_NAME, list(dict.fromkeys(regions))
     commands = [
@@ -66,7 +73,8 @@ def create_node_processes(
     for command, region in zip(commands, itertools.cycle(regions)):
         command.append(f"--region={region}")
     for path in sorted(nodes_directory.glob(f"*/{nodes.WORKER_FILE_NAME}")):
-        commands += _list_worker_commands(path.parent, workers, regions)
+        for command in _list_worker_commands(path.parent, workers, regions):
+            commands.append([*command, *worker_options])
     if not commands:
         raise ConfigurationError(f"{nodes_directory} holds no node; run `blockfed init` first")
     mask_directory = directory / nodes.MASK_SERVICE_DIRECTORY_NAME / nodes.NODES_DIRECTORY_NAME
@@ -110,12 +118,8 @@ def start_worker(
         str | None, typer.Option(help="Workers that can fail together share it. Default: HOST.")
     ] = None,
     region: RegionOption = None,
-    staging_memory: Annotated[
-        int | None, typer.Option(parser=parse_size, metavar="SIZE", help="For each process.")
-    ] = None,
-    staging_disk: Annotated[
-        int | None, typer.Option(parser=parse_size, metavar="SIZE", help="For each process.")
-    ] = None,
+    staging_memory: StagingOption = None,
+    staging_disk: StagingOption = None,
     weight: Annotated[
         float | None,
         typer.Option(

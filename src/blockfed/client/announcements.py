@@ -32,12 +32,17 @@ class AnnouncementFollower:
         self.lock = asyncio.Lock()  # held during an adoption
         self.is_probing = False  # a new address, which a firewall may still block
         self._directory = directory
-        self._role = role
+        self._is_reporting = role is Role.SITE
         self._leader = leader
         self._renewer = renewer
         self._digest = ""  # in the last offer of a version
         self._has_changed = asyncio.Event()
         leader.on_announcement = self._record_digest
+
+    def enable_reports(self) -> None:
+        """Adopt and report as a site does, at once: a named operator may never fetch a version."""
+        self._is_reporting = True
+        self._has_changed.set()
 
     async def run(self) -> NoReturn:
         backoff = Backoff(1, MAX_RETRY_SECONDS)
@@ -56,7 +61,7 @@ class AnnouncementFollower:
             announcement = await self._leader.call(GET_ANNOUNCEMENT, Empty())
             if announcement.authorities:
                 await self._renewer.adopt_authorities(announcement.authorities)
-            if self._role is not Role.SITE:  # an operator's addresses may be newer
+            if not self._is_reporting:  # the federation's directory may have newer addresses
                 return
             replicas = announcement.replicas
             errors = await self._adopt_addresses(replicas) if replicas else []

@@ -15,7 +15,14 @@ from blockfed.protocol.control import MAX_ITEMS_PER_CHECK, StoredItems
 from blockfed.protocol.replicas import GET_REPLICA_STATUS
 from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
 
-CERTIFICATE_COMMANDS = ("certificate ", "authority ", "site join", "site revoke", "node revoke")
+CERTIFICATE_COMMANDS = (
+    "certificate ",
+    "authority ",
+    "operator ",
+    "site join",
+    "site revoke",
+    "node revoke",
+)
 POLL_INTERVAL_SECONDS = 0.1
 
 

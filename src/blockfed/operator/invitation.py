@@ -14,8 +14,6 @@ from blockfed.protocol.announcements import ReplicaAddresses
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import (
-    AUTHORITY_DIRECTORY_NAME,
-    CertificateAuthority,
     encode_private_key,
     generate_credential_id,
     generate_private_key,
@@ -34,7 +32,7 @@ def invite_sites(
     timeout: float | None = None,
 ) -> Iterator[tuple[str, str]]:
     """Yield each site's name and token once it is registered. Its earlier token becomes invalid."""
-    authority = CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
+    authority = operator.load_authority()
     connection = read_site_connection(operator.directory)
     digest = ReplicaAddresses(addresses=connection.replicas).digest
     sites = [

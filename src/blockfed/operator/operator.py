@@ -30,6 +30,7 @@ from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, wr
 from blockfed.operator.evaluations import EvaluationTable
 from blockfed.operator.extension import extend_model
 from blockfed.operator.model_card import ModelCard, build_model_card
+from blockfed.operator.named_operators import add_operator, list_operators, revoke_operator
 from blockfed.operator.registration import register_sites
 from blockfed.operator.roster import RosterEntry, build_entry
 from blockfed.operator.session import OperatorSession
@@ -377,6 +378,25 @@ class Operator(OperatorSession):
             self.call(membership.REVOKE_CREDENTIAL, request, timeout)
         record_revocations(self.directory, credential_ids)
 
+    def add_operator(
+        self,
+        name: str,
+        output_directory: str | Path,
+        *,
+        role: str = "viewer",
+        timeout: float | None = None,
+    ) -> operators.OperatorRecord:
+        """Write a directory for one person, whose `role` is "viewer" or "operator"."""
+        return add_operator(self, name, Path(output_directory), role, (), timeout)
+
+    def list_operators(self, timeout: float | None = None) -> list[operators.OperatorRecord]:
+        """Return the named operators and viewers that are not revoked."""
+        return list_operators(self, timeout)
+
+    def revoke_operator(self, name: str, timeout: float | None = None) -> None:
+        """Refuse every certificate of the operator or viewer `name`."""
+        revoke_operator(self, name, timeout)
+
     def rotate_authority(self, timeout: float | None = None) -> int:
         """Sign with a new key from now on, and return its generation. The old one stays trusted."""
         return rotation.rotate_authority(self, timeout)
@@ -405,7 +425,7 @@ class Operator(OperatorSession):
 
         This is for sites that the operator runs, as in tests. A hospital makes its own key.
         """
-        authority = CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
+        authority = self.load_authority()
         try:
             records = [
                 SiteRecord(

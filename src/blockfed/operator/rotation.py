@@ -15,6 +15,7 @@ from blockfed.client.revocations import read_revoked_ids
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
 from blockfed.operator.invitation import is_invitation_expired
+from blockfed.operator.named_operators import list_operators
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.announcements import (
     CONFIRM_RETIREMENT,
@@ -55,6 +56,7 @@ class AuthorityStatus:
     is_rotating: bool  # the previous generation is still trusted
     outdated_nodes: dict[str, str]  # by address: why it is not known to have a current certificate
     outdated_sites: list[str]  # their certificates or tokens are of an earlier generation
+    outdated_operators: list[str]  # likewise
 
 
 def get_authority_status(operator: OperatorSession, timeout: float | None) -> AuthorityStatus:
@@ -76,7 +78,9 @@ def get_authority_status(operator: OperatorSession, timeout: float | None) -> Au
             nodes[str(address)] = error.detail
     sites = _list_admitted_sites(operator, timeout)
     names = [site.name for site in sites if site.authority_generation < authority.generation]
-    return AuthorityStatus(authority.generation, bool(previous), nodes, names)
+    records = list_operators(operator, timeout)
+    operators = [r.name for r in records if r.authority_generation < authority.generation]
+    return AuthorityStatus(authority.generation, bool(previous), nodes, names, operators)
 
 
 def rotate_authority(operator: OperatorSession, timeout: float | None) -> int:
@@ -102,7 +106,8 @@ def retire_authority(operator: OperatorSession, timeout: float | None) -> None:
     status = get_authority_status(operator, timeout)
     if status.generation == 0:
         raise BlockfedError("there is no previous authority; run `blockfed authority rotate` first")
-    if status.is_rotating and (names := [*status.outdated_nodes, *status.outdated_sites]):
+    names = [*status.outdated_nodes, *status.outdated_sites, *status.outdated_operators]
+    if status.is_rotating and names:
         raise BlockfedError(
             f"{format_names(names)} would be locked out, so nothing changed; "
             "`blockfed authority status` has the remedies"
@@ -132,7 +137,7 @@ def _load_current_authority(
 ) -> CertificateAuthority:
     operator.reload_connection()
     operator.refresh_directory(timeout)
-    return CertificateAuthority(operator.directory / AUTHORITY_DIRECTORY_NAME)
+    return operator.load_authority()
 
 
 def _distribute_key(

@@ -1,8 +1,10 @@
 """The calls and reads that the operator's commands are built from."""
 
+import asyncio
 import logging
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import Future
 
 from cryptography import x509
 
@@ -10,6 +12,7 @@ from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.fetch import fetch_profile
 from blockfed.client.reader import VersionReader
 from blockfed.concurrency import get_monotonic_time
+from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import SiteResult, Summaries
 from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
@@ -22,6 +25,7 @@ from blockfed.protocol.operators import (
     VersionNumber,
 )
 from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
+from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.storage.records import read_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
 from blockfed.transport.leader import Backoff, LeaderClient
@@ -130,3 +134,16 @@ class OperatorSession(VersionReader):
 
     def fetch_layout(self, timeout: float | None = None) -> Layout:
         return self.run_coroutine(fetch_profile(self._leader), timeout).layout
+
+    def load_authority(self) -> CertificateAuthority:
+        if self._network.credentials.peer.access:
+            raise ConfigurationError(
+                f"{self.directory} holds no signing key; this command needs the directory that "
+                "`blockfed init` wrote"
+            )
+        return CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
+
+    async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
+        if self._network.credentials.peer.access:
+            self._follower.enable_reports()
+        await super()._serve_calls(started)

@@ -63,7 +63,9 @@ _HOLDERS = {Role.SITE, Role.WORKER, Role.OPERATOR}
 # Served by the coordinator.
 GET_ANNOUNCEMENT = Call("/v1/announcement", _HOLDERS, Empty, Announcement)
 SET_ANNOUNCEMENT = Call("/v1/operator/announcement", {Role.OPERATOR}, Announcement, Empty)
-REPORT_ADOPTION = Call("/v1/adoption", {Role.SITE}, Adoption, Empty, max_request_bytes=2000)
+REPORT_ADOPTION = Call(
+    "/v1/adoption", {Role.SITE, Role.OPERATOR}, Adoption, Empty, max_request_bytes=2000
+)
 REPORT_RENEWAL = Call("/v1/self-renewal", {Role.REPLICA, Role.OPERATOR}, SelfRenewal, Empty)
 # Served by every replica.
 LIST_AUTHORITY_KEYS = Call("/v1/operator/authorities", {Role.OPERATOR}, Empty, KeyList)

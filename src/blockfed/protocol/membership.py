@@ -173,6 +173,6 @@ RENEW_CERTIFICATE = Call(
 GET_REQUIREMENTS = Call("/v1/check/requirements", _SITES, Empty, RoundRequirements)
 # Served by every replica.
 GET_REVOCATIONS = Call("/v1/replica/revocations", {Role.REPLICA}, Empty, RevocationList)
-GET_TIME = Call("/v1/check/time", _SITES, Empty, NodeTime)
+GET_TIME = Call("/v1/check/time", _SITES | _OPERATORS, Empty, NodeTime)
 PROBE_UPLOAD = Upload("/v1/check/upload", _SITES, Empty, Empty)
 PROBE_DOWNLOAD = Download("/v1/check/download", _SITES, Empty)

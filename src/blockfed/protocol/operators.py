@@ -4,7 +4,8 @@ from blockfed.model.config import Settings
 from blockfed.model.evaluation import ReportExclusion
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Count, Record
+from blockfed.model.operator_access import OperatorAccess
+from blockfed.model.record import Count, Name, Record
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.replicas import ReplicaStatus
@@ -96,8 +97,21 @@ class Progress(Record):
     number: int | None  # the resulting version; None: not done yet, so ask again
 
 
+class OperatorRecord(Record):
+    name: Name
+    credential_id: str
+    access: OperatorAccess
+    authority_generation: Count = 0  # of its certificate, as last reported
+
+
+class OperatorList(Record):
+    operators: tuple[OperatorRecord, ...]  # without the revoked ones, ordered by name
+
+
 _OPERATORS = {Role.OPERATOR}
 
+ADD_OPERATOR = Call("/v1/operator/operators/add", _OPERATORS, OperatorRecord, Empty)
+LIST_OPERATORS = Call("/v1/operator/operators/list", _OPERATORS, Empty, OperatorList)
 GET_STATUS = Call("/v1/operator/status", {Role.OPERATOR, Role.REPLICA}, Empty, ClusterStatus)
 GET_LATEST = Call("/v1/operator/latest", _OPERATORS, Empty, VersionId)
 GET_RECORD = Call("/v1/operator/record", _OPERATORS, VersionNumber, VersionRecord)

@@ -14,7 +14,8 @@ from typing import Annotated, Any, Generic, NamedTuple, Protocol, TypeVar
 from pydantic import Field, StringConstraints
 
 from blockfed.model.codec import Encoding
-from blockfed.model.record import Record
+from blockfed.model.operator_access import DEFAULT_STUDY_NAME, OperatorAccess
+from blockfed.model.record import OMIT_IF_NONE, Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import (
     MAX_MESSAGE_VALUES,
@@ -59,6 +60,8 @@ class Peer:
     # As claimed in the current request. They do not select another rate limit.
     release: str = field(default=RELEASE, compare=False)
     protocol_version: int = field(default=PROTOCOL_VERSION, compare=False)
+    # From the certificate of a named operator. None for the one that `blockfed init` issues.
+    access: Annotated[OperatorAccess | None, OMIT_IF_NONE] = None
 
     @property
     def is_external(self) -> bool:
@@ -191,6 +194,7 @@ class Router:
 
     def __init__(self, check_peer: Callable[[Peer], None]) -> None:
         self.check_peer = check_peer
+        self.study_name = DEFAULT_STUDY_NAME
         # While its results are equal, `check_peer` forbids no further peer. None: unknown.
         self.get_revoked_ids: Callable[[], tuple[str, ...] | None] = lambda: None
         self.record_request: Callable[[Peer], None] = lambda _: None  # of each incoming one
@@ -223,6 +227,9 @@ class Router:
         """Raise unless `peer` may use `endpoint`. A transport calls this before any handler."""
         if peer.role not in endpoint.roles:
             detail = f"role {peer.role} may not call {endpoint.path}"
+            raise RequestError(ErrorCode.FORBIDDEN, detail)
+        if peer.access and (reason := peer.access.find_refusal(endpoint.path, self.study_name)):
+            detail = f"{peer.access.role} {peer.name!r} may not call {endpoint.path}: {reason}"
             raise RequestError(ErrorCode.FORBIDDEN, detail)
         self.record_request(peer)
         try:

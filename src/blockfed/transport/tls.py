@@ -24,6 +24,7 @@ from cryptography.x509.oid import NameOID
 from OpenSSL import SSL
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.operator_access import OperatorAccess
 from blockfed.model.record import compute_digest
 from blockfed.protocol.rpc import Address, Peer, Role
 
@@ -49,21 +50,29 @@ def get_wildcard_name(node: str) -> str:
 
 
 def build_subject(peer: Peer) -> x509.Name:
+    """Release 0.3.1 refuses a fourth attribute, so it cannot ignore the limits in `peer.access`."""
+    limits = [peer.access.model_dump_json()] if peer.access else []
     return x509.Name(
         [
             x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, peer.role.value),
             x509.NameAttribute(NameOID.COMMON_NAME, peer.name),
             x509.NameAttribute(NameOID.SERIAL_NUMBER, peer.credential_id),
+            *(x509.NameAttribute(NameOID.UNSTRUCTURED_NAME, text) for text in limits),
         ]
     )
 
 
 def parse_subject(subject: x509.Name) -> Peer:
     """Invert `build_subject`. Raises ValueError for any other subject."""
-    if len(subject) != 3:
-        raise ValueError(f"subject {subject.rfc4514_string()} is not a role, a name and an ID")
-    role, name, credential_id = (str(attribute.value) for attribute in subject)
-    return Peer(Role(role), name, credential_id)
+    return _parse_attributes([str(attribute.value) for attribute in subject])
+
+
+def _parse_attributes(values: list[str]) -> Peer:
+    if len(values) not in (3, 4):
+        raise ValueError(f"subject {values} is not a role, a name and an ID")
+    role, name, credential_id, *limits = values
+    access = OperatorAccess.decode(limits[0]) if limits else None
+    return Peer(Role(role), name, credential_id, access=access)
 
 
 def compute_key_id(credential_id: str, public_key: CertificatePublicKeyTypes) -> str:
@@ -80,8 +89,7 @@ def identify_caller(certificate: x509.Certificate) -> Peer:
 
 def parse_peer_certificate(certificate: Mapping[str, Any]) -> Peer:
     """Return the identity in a verified certificate, given in the format of `getpeercert`."""
-    role, name, credential_id = (value for ((_, value),) in certificate["subject"])
-    return Peer(Role(role), name, credential_id)
+    return _parse_attributes([value for ((_, value),) in certificate["subject"]])
 
 
 def check_server_certificate(certificate: x509.Certificate, node: str) -> None:

@@ -13,8 +13,10 @@ from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.evaluation import ExclusionChange
 from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.protocol.operators import OperatorRecord
 from blockfed.security.authority import generate_credential_id
 from blockfed.server.cluster.restore_source import RestoreSource
+from blockfed.server.coordinator.api import named_operators
 from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
 from blockfed.server.coordinator.records import (
     CAPACITY_COMMAND,
@@ -31,10 +33,13 @@ from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
 from blockfed.server.coordinator.state.settings import apply_change
 
 # These apply even from a ledger above the restored version.
-REVOKING_COMMANDS = frozenset({RENEWAL_COMMAND, "site revoke", "node revoke", "revocations repeat"})
+REVOKING_COMMANDS = frozenset(
+    {RENEWAL_COMMAND, "site revoke", "node revoke", "operator revoke", "revocations repeat"}
+)
 # The manifests have their effect, or they have none on a cluster that starts paused.
 IGNORED_COMMANDS = frozenset(
     {"round pause", "round resume", "round close", "version rollback", "certificate self-renew"}
+    | {"operator refresh"}  # the operator's next command repeats it
 )
 MAX_REPORTED_CHARACTERS = 500  # of one action's arguments
 
@@ -119,6 +124,8 @@ class ActionReplay:
             change = ExclusionChange.model_validate(arguments)
             changes = state.evaluation_changes.set_excluded(change.exclusion, change.is_excluded)
             state = state.replace(evaluation_changes=changes)
+        elif command == named_operators.ADD_COMMAND:
+            state = state.set_operator(OperatorRecord.decode(json.dumps(arguments)))
         elif command == CAPACITY_COMMAND:
             capacity = WeightCapacity(value=arguments["weight_capacity"])
             self.changed_values[WEIGHT_CAPACITY_KEY] = capacity.model_dump_json()

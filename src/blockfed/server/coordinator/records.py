@@ -33,6 +33,7 @@ from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
+from blockfed.protocol.operators import OperatorRecord
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME, RegionChoice
 from blockfed.protocol.sites import Declaration, Refusal, SequenceId
 from blockfed.protocol.study import SiteError
@@ -162,6 +163,7 @@ class ClusterState(_StateHeader):
     announcement: Annotated[Announcement, Field(exclude_if=lambda a: not a.digest)] = Announcement()
     # From feature level 4, by replica name: the region that it last reported.
     replica_regions: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}
+    operators: Annotated[dict[str, OperatorRecord], OMIT_IF_EMPTY] = {}  # from feature level 4
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
     versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count
@@ -243,6 +245,14 @@ class ClusterState(_StateHeader):
         return RevocationList(
             revoked_credentials=self.revoked_credentials, key_replacements=self.key_replacements
         )
+
+    @property
+    def active_operators(self) -> dict[str, OperatorRecord]:
+        revoked_ids = set(self.revoked_credentials)
+        return {n: r for n, r in self.operators.items() if r.credential_id not in revoked_ids}
+
+    def set_operator(self, record: OperatorRecord) -> Self:
+        return self.replace(operators=self.active_operators | {record.name: record})
 
     def add_revocations(self, revocations: RevocationList, now: float) -> Self:
         return self.replace(**dict(self.revocations.merge_list(revocations, now)))

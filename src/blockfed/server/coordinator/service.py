@@ -16,6 +16,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
+from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import compute_digest
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
 from blockfed.protocol.activity import GET_AGREEMENT, GET_SITE_ACTIVITY
@@ -137,6 +138,8 @@ class Coordinator:
         self.add_route(router, MERGE_CHARGES, api.budget.merge_charges)
         self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
         self.add_route(router, workers.REGISTER_WORKER, _register_worker)
+        self.add_route(router, operators.ADD_OPERATOR, api.named_operators.add_operator)
+        self.add_route(router, operators.LIST_OPERATORS, api.named_operators.list_operators)
         self.add_route(router, operators.GET_STATUS, api.status.get_status)
         self.add_route(router, operators.GET_LATEST, api.versions.get_latest)
         self.add_route(router, operators.GET_RECORD, api.versions.get_record)
@@ -179,6 +182,8 @@ class Coordinator:
             try:
                 context = await self._get_context()
                 _admit_release(context, peer)
+                if peer.access and router.study_name == DEFAULT_STUDY_NAME:
+                    api.named_operators.get_operator(context.state_store.state, peer)
                 reply = await handler(context, peer, request)
                 if isinstance(reply, sites.RoutingReply) and context.state_store.state.is_paused:
                     reply = reply.replace(is_paused=True)

@@ -120,14 +120,17 @@ async def revoke_sites(context: LeaderContext, peer: Peer, request: SiteNames) -
 
 
 async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocation) -> Empty:
-    """Revoke a node's or a monitor's credential. A revoked worker counts as lost."""
+    """Revoke a node, a monitor or a named operator. A revoked worker counts as lost."""
 
     def add_credential(state: ClusterState) -> ClusterState:
         credential_ids = dict.fromkeys([*state.revoked_credentials, request.credential_id])
         return state.replace(revoked_credentials=tuple(credential_ids))
 
     await context.confirm_leadership()
-    action = build_action(peer, "node revoke", **request.model_dump())
+    records = context.state_store.state.operators.values()
+    is_operator = any(record.credential_id == request.credential_id for record in records)
+    command = "operator revoke" if is_operator else "node revoke"
+    action = build_action(peer, command, **request.model_dump())
     await context.state_store.change_state(add_credential, action)
     context.request_reconcile()
     return Empty()

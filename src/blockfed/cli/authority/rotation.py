@@ -48,10 +48,15 @@ def show_authority_status(
             "A running replica or worker renews within seconds; its log names any obstacle. A "
             "mask node needs its new files from mask-credentials/, and a restart."
         )
+    if status.outdated_operators:
+        lines.append(
+            f"Operators without a current certificate: {format_names(status.outdated_operators)}. "
+            "Each needs to run any command, such as `blockfed status`, or to be revoked."
+        )
     if status.outdated_sites:
         lines.append(f"Sites without a current certificate: {format_names(status.outdated_sites)}.")
         lines.append(f"{REFRESH_REMEDY} Revoke a site that you cannot wait for.")
-    elif status.is_rotating and not status.outdated_nodes:
+    elif status.is_rotating and not (status.outdated_nodes or status.outdated_operators):
         lines.append("Run `blockfed authority retire`.")
     print_result(status, "\n".join(lines), as_json)
 

@@ -1,0 +1,1 @@
+"""Commands that issue certificates to people, and replace the authority."""
