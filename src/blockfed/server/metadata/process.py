@@ -112,6 +112,9 @@ class EtcdLauncher:
     async def start_process(self, cluster: InitialCluster) -> AsyncIterator["EtcdProcess"]:
         """Run etcd until the context exits."""
         version = await self.read_version()
+        if version < (3, 5):
+            message = "%s is etcd 3.4, past its end of life; install a current 3.5 release"
+            logger.warning(message, self.binary)
         database_path = self.etcd_directory / "member" / "snap" / "db"
         database_bytes = database_path.stat().st_size if database_path.exists() else 0
         quota_bytes = compute_quota_bytes(version, database_bytes)
