@@ -65,3 +65,9 @@ A reader who wrote none of these changes compared each changed assertion, limit,
 | | A summary may lack its best and worst site | Those fields are new. The mean and the counts are compared as before. |
 | | Sites may call `/v1/regions` | As designed. |
 | 399795de..d3f47dc1 | `test_write_of_the_driver_overtakes_queued_requests` counts writes in the store | Equivalent: one queued write may still precede the driver's. |
+| f8bb5e4..592e8b37 | `test_leader_whose_event_loop_stays_blocked_is_replaced_and_fenced` has two cases | Stricter: an idle loop must lose its term without the count of timeouts, and a busy one with it. |
+| | `fault_machine_loss.py` | Stricter: one more fault, and false alarms fail. The first round is no longer timed, but its updates are checked. |
+| | `fault_torch_loop.py` patches `plan_merge` | Equivalent. After a refusal it now also drops omitted blocks, which the loop keeps by design. |
+| | `simulation/reference.py` | The earlier tolerances grow by a factor of one roundoff. Ternary's grows with each round, and takes only a value at the threshold from the server. |
+| | `testing/relay.py` | Equivalent: every relay process gets each partition, also one that starts later. |
+| d3f47dc1..592e8b37 | `environment.py` gives threads of earlier tests another random stream; `test_early_vote.py` gains a mock's field | No assertion changed, and a seed gives the simulation the same stream. |

@@ -63,6 +63,15 @@ def submit_delta(directory, delta):
         return base.tensors["weight"].copy()
 
 
+def submit_blocks(directory, delta, *blocks):
+    """Save the latest version to base.npz, and add `delta` to the tensors named like `blocks`."""
+    with Client(directory) as client:
+        base = client.fetch_version(timeout=TIMEOUT)
+        np.savez(Path(directory) / "base.npz", **base.tensors)
+        trained = base.tensors | {name: base.tensors[name] + float(delta) for name in blocks}
+        client.submit_update(base, trained, dict.fromkeys(blocks, 100), timeout=TIMEOUT)
+
+
 def build_text_model():
     import torch
 

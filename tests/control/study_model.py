@@ -1,15 +1,19 @@
 """A study on a local cluster, beside a model of what the manual says that each step does."""
 
 import contextlib
+import os
 import shutil
+import subprocess
+import sys
 from collections import Counter
 
 import numpy as np
 import pytest
 from safetensors.numpy import load_file
 
-from blockfed import Client, UpdateRefusedError
+from blockfed import Client, Operator, UpdateRefusedError
 from blockfed.testing import LocalCluster
+from tests.compatibility import programs
 from tests.control.harness import run_command
 from tests.support import run_blockfed, write_init_inputs
 
@@ -18,10 +22,10 @@ CONFIG = """
 name = "combinations"
 rounds = {{ min_contributors = 3, max_staleness = 30 }}
 cluster = {{ batch_delay_seconds = 0.02 }}
-model = {{ constants = ["trunk.base"] }}
+model = {{ constants = {constants} }}
 hyperparameters = {{ rate = 0 }}
 secure_aggregation = {{ enabled = {is_masked}, max_delta = 8 }}
-encodings = {{ upload = "{upload}", download = "{download}" }}
+encodings = {{ upload = {upload!r}, download = "{download}" }}
 [[blocks]]
 name = "trunk"
 tensors = ["trunk*"]
@@ -35,21 +39,32 @@ VALUE_COUNT = 512
 
 
 class Study(contextlib.ExitStack):
-    """Each public method is one step. Every new version is compared with the model."""
+    """Each public method is one step. Every new version is compared with the model.
 
-    def __init__(self, directory, upload, download, replica_count=1):
+    With `old_source`, site "a" runs that release, and the frozen base is an ordinary constant.
+    """
+
+    def __init__(self, directory, upload, download, replica_count=1, regions=(), old_source=None):
         super().__init__()
         self.is_masked, self._directory = upload == "masked", directory
         self._config = CONFIG.format(
             is_masked=str(self.is_masked).lower(),
             upload="float32" if self.is_masked else upload,
             download=download,
+            constants=[] if old_source else ["trunk.base"],
         )
+        self._old_source = old_source
+        self._base = FROZEN_BASE.astype(np.int16) if old_source else FROZEN_BASE
         tensors = {name: np.zeros(VALUE_COUNT, np.float32) for name in ("trunk", "rare")}
-        paths = write_init_inputs(directory, self._config, tensors | {"trunk.base": FROZEN_BASE})
-        self.cluster = self.enter_context(LocalCluster(*paths, directory, replica_count, 1))
+        paths = write_init_inputs(directory, self._config, tensors | {"trunk.base": self._base})
+        cluster = LocalCluster(*paths, directory, replica_count, len(regions) or 1, regions=regions)
+        self.cluster = self.enter_context(cluster)
         self.operator = self.cluster.operator
         self._sites = {name: self.cluster.enroll_site(name) for name in (*DELTAS, "reader")}
+        if regions:  # agreement needs three updates in one region
+            for site in ("b", "c", "late"):
+                path = self._sites[site] / "policy.toml"
+                path.write_text(f"allowed_regions = {[regions[-1]]}\n{path.read_text()}")
         self._values, self._round_counts = {"trunk": 0, "rare": 0}, Counter()
         self._rate = self._committed_rate = self.number = 0
         self.is_finished = False
@@ -57,6 +72,11 @@ class Study(contextlib.ExitStack):
         self._stale_base = None
         self.versions = {0: (dict(self._values), Counter())}
         self._results = {}  # by version number
+
+    def use_named_operator(self):
+        directory = self._directory / "named"
+        self.operator.add_operator("named", directory, role="operator", timeout=TIMEOUT)
+        self.operator = self.enter_context(Operator(directory))
 
     def set_hyperparameter(self):
         self._rate += 1
@@ -66,6 +86,9 @@ class Study(contextlib.ExitStack):
         """The sites exit, so their updates are persisted."""
         for index, site in enumerate("abc"):
             blocks = [name for name in self._values if name != "rare" or index < rare_site_count]
+            if site == "a" and self._old_source:
+                self._submit_old_update(blocks)
+                continue
             with Client(self._sites[site]) as client:
                 self._submit_update(site, client, client.fetch_version(timeout=TIMEOUT), blocks)
 
@@ -141,7 +164,7 @@ class Study(contextlib.ExitStack):
         with Client(self._sites["reader"]) as client:
             [request] = client.list_evaluation_requests(TIMEOUT)
             version = client.fetch_retained_version(request.version_number, timeout=TIMEOUT)
-            assert_has_values(version.tensors, self.versions[number][0])
+            self._assert_has_values(version.tensors, self.versions[number][0])
             self._results[number] = 1 / (2 + number)
             client.report_evaluation(version, {"auc": self._results[number]}, 10, timeout=TIMEOUT)
             client.finish_evaluation_request(request)
@@ -153,10 +176,26 @@ class Study(contextlib.ExitStack):
         assert (version.number, version.is_final) == (self.number, self.is_finished)
         assert version.hyperparameters == {"rate": self._committed_rate}
         assert version.block_round_counts == {b: self._round_counts[b] for b in self._values}
-        assert_has_values(version.tensors, self._values)
-        assert_has_values(load_file(path), self._values)
+        self._assert_has_values(version.tensors, self._values)
+        self._assert_has_values(load_file(path), self._values)
         for number, value in self._results.items():
             assert [r.value for r in self.operator.get_site_results(number, TIMEOUT)] == [value]
+
+    def run_old_site(self, blocks):
+        arguments = programs.submit_blocks.__name__, self._sites["a"], str(DELTAS["a"]), *blocks
+        command = [sys.executable, "-P", programs.__file__, *arguments]
+        environment = os.environ | {"PYTHONPATH": str(self._old_source)}
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    def _submit_old_update(self, blocks):
+        result = self.run_old_site(blocks)
+        if self.is_finished:
+            assert "study_finished" in result.stderr
+            return
+        assert result.returncode == 0, result.stderr
+        with np.load(self._sites["a"] / "base.npz") as tensors:
+            self._assert_has_values(dict(tensors), self._values)
+        self._accepted_updates["a"] = blocks, self.number
 
     def _submit_update(self, site, client, base, blocks):
         if site in self._accepted_updates:
@@ -192,9 +231,8 @@ class Study(contextlib.ExitStack):
             node.kill()
             node.start()
 
-
-def assert_has_values(tensors, values):
-    assert tensors.keys() == {*values, "trunk.base"}
-    np.testing.assert_array_equal(tensors["trunk.base"], FROZEN_BASE, strict=True)
-    for name, value in values.items():  # a ternary step has a bfloat16 scale
-        np.testing.assert_allclose(tensors[name], value, atol=0.005, err_msg=name)
+    def _assert_has_values(self, tensors, values):
+        assert tensors.keys() == {*values, "trunk.base"}
+        np.testing.assert_array_equal(tensors["trunk.base"], self._base, strict=True)
+        for name, value in values.items():  # a ternary step has a bfloat16 scale
+            np.testing.assert_allclose(tensors[name], value, atol=0.005, err_msg=name)
