@@ -33,3 +33,11 @@ Each run then seeds 16 violations, one of each kind but P8's, into copies of its
 
 **Not checked here:** masking, lossy encodings, operators' commands, `allowed_regions`, unenrolled sites, non-finite uploads, power losses, the documented recovery times, and steps that a loop loses.
 The [project's own runs](../CONTRIBUTING.md#testing-the-promises) cover those. The search for private values would miss compressed ones.
+
+## Results
+
+The machine was shared and loaded. With regions, the one relay process was saturated, which itself cost the leader its majority at times, so these runs measure no time.
+
+| Seed | Regions | Faults | Versions | Counted updates | Fetches | Refusals | Crashes mid-upload | Loop steps | Violations | Seeded ones found |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1 | 3 | 4 | 20 | 2,071 | 2,284 | 83 | 17 | 1,382 | 0 | 16 |
