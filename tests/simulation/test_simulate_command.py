@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import subprocess
 import sys
 from pathlib import Path
@@ -227,8 +226,7 @@ def test_invalid_option_names_the_cause(start_simulation, arguments, expected_me
 
 
 def test_documented_workload_file_is_valid(start_simulation, tmp_path):
-    page = (Path(__file__).parents[2] / "docs" / "simulation.md").read_text()
-    (path := tmp_path / "workload.toml").write_text(re.search(r"```toml(.*?)```", page, re.S)[1])
+    path = Path(__file__).parents[2] / "examples" / "workload.toml"
 
     read_output(start_simulation(path, "--write-federation", tmp_path))
 
