@@ -6,6 +6,7 @@ import re
 
 import numpy as np
 
+from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
 from blockfed.protocol.workers import RECONCILE
 from blockfed.server.coordinator.records import (
@@ -16,12 +17,31 @@ from blockfed.server.coordinator.records import (
     ClusterState,
     PersistedUpdate,
 )
-from blockfed.testing.faults.chunk_files import parse_file, read_payloads, rebuild_contents
+from blockfed.testing.faults.chunk_files import (
+    StoredPayload,
+    parse_file,
+    read_payloads,
+    rebuild_contents,
+)
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _parse_file = functools.lru_cache(1024)(parse_file)
+
+
+def _rebuild_despite_damage(payloads, damaged_files):
+    """Return the chunks with the right digest that steps rebuild from `damaged_files`.
+
+    Adding a step can round a flipped bit of its base away, as if 0.0 became a subnormal value.
+    """
+    result_digests = {payload.result_digest for payload in payloads}
+    payloads = list(payloads)
+    for name, content in damaged_files:
+        digest = compute_digest(content)
+        payloads += [p._replace(base_digest=digest) for p in payloads if p.base_digest == name]
+        payloads.append(StoredPayload(name, 0, content, digest))
+    return {d: c for d, c in rebuild_contents(payloads).items() if d in result_digests}
 
 
 class Auditor:
@@ -46,6 +66,7 @@ class Auditor:
         self._last_batch_ids = {}  # by group name, of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         self._damaged_services = {}  # by node and path: the process that ran at the corruption
+        self._damaged_sizes = {}  # by node and path
         self._exempt_constants = {}  # by node and candidate
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
@@ -55,6 +76,7 @@ class Auditor:
         self.corrupted_digests.setdefault(node, set()).update(DIGEST_PATTERN.findall(path))
         self._damaged_services[node, path] = node.service
         file = path, node.disk.read_durable_image()[path]
+        self._damaged_sizes[node, path] = len(file[1])
         for exempt_files in self._exempt_files.get(node, {}).values():
             exempt_files.append(file)
 
@@ -97,16 +119,21 @@ class Auditor:
 
     def read_intact_files(self, node, extra_files=()):
         """Return the chunks and records that the durable files of `node` yield, by digest."""
-        records, payloads = {}, []
+        records, payloads, damaged_files = {}, [], []
         for path, content in (*node.disk.read_durable_image().items(), *extra_files):
             if path.startswith("chunks/"):
-                payloads += _parse_file(path.removeprefix("chunks/"), content)
+                name = path.removeprefix("chunks/")
+                payloads += (file_payloads := _parse_file(name, content))
+                if not file_payloads and len(content) == self._damaged_sizes.get((node, path)):
+                    damaged_files.append((name, content))
             elif (match := DIGEST_PATTERN.search(path)) and (
                 record := self._candidates.get(match.group())
             ):
                 documents = record.manifest_json, record.ledger_json
                 if all(f"{text}\n".encode() in content for text in documents):
                     records[record.digest] = content
+        if damaged_files:
+            records |= _rebuild_despite_damage(payloads, damaged_files)
         return records | rebuild_contents(payloads)
 
     def count_soft_state(self):
