@@ -72,3 +72,11 @@ silently corrupt chunk counts until a read or the scrub finds it.
 
 etcd's own membership and recovery, TLS and HTTP, revocation, changes of settings, and a site's full
 disk. With int8 downloads, weights are checked to 1/127 only.
+
+## A flipped bit that a step rounds away
+
+Masked seed 7310116 at 1dc52d3c reported a version on one replica only. One bit of a voter's base chunk had been flipped
+before the vote. The first guess was a vote that did not read its disk. In fact the damaged base plus the step still had the right
+digest, as P1 requires, and the auditor had discarded the file. It now applies steps to the damaged bytes, and counts a result only by
+its computed digest. Hashing each base in a vote would only find the damage earlier than the scrub does.
+The auditor still discards a damaged payload inside a pack, which could raise the same false alarm.
