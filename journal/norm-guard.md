@@ -156,3 +156,18 @@ are checked by the workers. Integer buffers are constants, which no site uploads
 
 The median is the lower one, so that two faulty sites of four are refused. It omits zero norms, which
 turned the guard off, and sites that were revoked or lost the block's modality.
+
+## LoRA at the defaults
+
+`test_peft_base.py` turns the guard off, which suggested that it refuses adapters. It does not: those 44 tests also pass with it, in file order. They keep the setting,
+because they share a cluster with K = 1 and use different optimizers. `alternatives/lora_norms.py` trains a small BERT's adapter at six sites, with the drafted configuration:
+
+| Recipes, with AdamW | Largest norm / median, in four rounds | Refused, of 24 |
+|---|---|---|
+| Equal | 1.1 to 1.3 | 0 |
+| 500 warm-up steps, and 2 to 64 steps in a round | 40 to 46 | 0 |
+| Learning rates from 0.00005 to 0.001 | 18 to 22 | 0 |
+| One site among five with SGD | 14 to 24 | 0 |
+| Only one site has no warm-up | 181, 54, 31, 19 | 1 |
+
+That site's learning rate was over 100 times the others' in round 1, which has no limit yet. It was refused in round 2, against the median of round 1. The default stays.

@@ -44,3 +44,18 @@ The worst site was first a part of each mean in `version show --json`. Two exist
 The first version pruned the cached ledgers of a requested version at each commit, which would have read 33 of them inside every commit.
 It also copied the private blocks after a schedule-free optimizer had entered its evaluation mode, and restored them after it had left it. That moved a weight
 by up to 0.005 in five rounds. Tests that count steps passed; comparing the weights with those of a run without requests found it.
+
+## Under running trainers
+
+The callbacks had tests only for a request that precedes the job. `alternatives/trainer_steering.py` steers four Lightning and four Hugging Face jobs from the command line while they train.
+One site maximizes its loss and reports ages in months. In two runs, one for each kind of trainer at that site, nothing needed a fix:
+
+| Command | Result in both runs |
+|---|---|
+| `statistics` | Names that site's mean as outlying |
+| `audit agreement` | An alert for that site alone, seen after round 4 |
+| `site quarantine`, then `--undo` | Its job trains on, is in none of three rounds, and then counts again |
+| `version evaluate`, and `export_site_model` | At all 8 sites, both reproduce the loss that `on_version` had reported, exactly, with a private block |
+| `version exclude-report`, `study finish` | The report is marked, and every job exits with 0 |
+
+`test_trainer_steering.py` has the single-site part. Its first version never merged, because it lacked `steps_per_round`. Several ranks were not tried.

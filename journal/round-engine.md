@@ -64,6 +64,17 @@ but timing, the snapshot buffer and the rounding of 16-bit progress existed only
 two host hashes, and the registration of observers, an estimated 70 lines together. Moving the modules that use no tensors to `site/` would meet the number without removing anything,
 so it was not done. A real reduction needs a feature to go, such as a part of the 1,100 lines that detect stale weights.
 
+Later features brought the package to 12,648 lines at 1dc52d3, by `git log --numstat`:
+
+| Addition | Net lines |
+|---|---|
+| The frozen base | 414 |
+| Steering: hyperparameters and the study's end, then requested evaluations | 124 + 145 |
+| Details that moved from the manual to docstrings | 36 |
+| Ternary uploads | 0 |
+
+Without them, it still exceeds the target by 471 lines. A search for repeated runs of four lines found 16 pairs, nearly all of them signatures, imports and `Mapping` methods.
+
 ## Device transfers
 
 No GPU was available. `tests/torch_adapter/device_trace.py` marks a module's memory as a device's and counts the crossings, here for 576 tensors. Times are unmeasured.

@@ -67,6 +67,22 @@ The guess that dispatch dominates the samples was wrong: both changes together s
 Even a free check would miss 95% on this machine, so a native sampler alone cannot reach it. The checksum took 1.6 to 2.6 ms of the 2.9 to 3.2 ms that the target allows. It cannot be skipped, because an edit
 through `.data` changes no version counter, and it cannot move to another thread, because the program may edit as soon as `finish_step` returns.
 
+## The floor inside a step
+
+At 1dc52d3, the benchmark gave 89.1, 89.3 and 89.4%, with 6.1 to 6.4 ms of overhead where the target allows 2.7. The load average was at most about 30.
+The guess was that XXH3 uses one memory stream badly. So a C loop only summed the 14.3 MB, directly after a real optimizer step (medians of 15 wall times):
+
+| Read | Milliseconds |
+|---|---|
+| `compute_checksums` | 1.80 |
+| XXH3 of cached views, forward and in reverse | 1.58, 1.22 |
+| The sum, with 1, 4 and 8 interleaved streams | 2.22, 1.56, 1.47 |
+| The sum, with one stream and a prefetch 4 or 16 KiB ahead | 1.15, **1.01** |
+
+Reverse order again gained nothing in the adapter: 1.76 to 1.85 ms against 1.78 to 1.81, in three alternating pairs. In that run, the checksum took 1.8 ms, the check for stale weights 2.0,
+listing the tensors 0.4, the rest of `finish_step` 0.5 and other threads 0.6. A native hash at the floor would give about 91%, and a free check for stale weights as well just under 95%.
+So the target needs native listing, sampling and hashing together, each with a Python fallback. That was not built.
+
 ## The broadcast in `RoundBoundary._exit_if_due`
 
 It runs once in each step, and only on several ranks: in `finish_step`, or under FSDP2 after the optimizer step of a program without that call.
