@@ -167,7 +167,7 @@ because they share a cluster with K = 1 and use different optimizers. `alternati
 | Equal | 1.1 to 1.3 | 0 |
 | 500 warm-up steps, and 2 to 64 steps in a round | 40 to 46 | 0 |
 | Learning rates from 0.00005 to 0.001 | 18 to 22 | 0 |
-| One site among five with SGD | 14 to 24 | 0 |
+| Five of the sites use SGD instead | 14 to 24 | 0 |
 | Only one site has no warm-up | 181, 54, 31, 19 | 1 |
 
 That site's learning rate was over 100 times the others' in round 1, which has no limit yet. It was refused in round 2, against the median of round 1. The default stays.
