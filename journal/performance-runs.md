@@ -203,3 +203,32 @@ sites were counted and every version passed [verification](../docs/simulation.md
 Its floor moves the bytes of each variant; in the tables above, it moved the float32 bytes. It sends one cache-resident buffer, discards what it receives, and computes no
 checksum. A trial with a tenth of the bytes selects one of two process counts, and one of two bare engines in
 `benchmarks/transport_engines.py`: `aiofastnet` for the 12.9 s, and blockfed's own TLS stream for both 10.8 s.
+
+## Lossy links before release 0.4.0
+
+On **emulated** links with round trips of 10-300 ms and up to 1% loss, a real `Client` fetched at 65-148% of the rate of bare BBR sockets, and submitted at 55-107%
+(`python -m benchmarks.link_rate`, on one loaded machine). A round of 40 real clients on separate machines took 1.02-1.05x the slowest site's bare transfers (`python -m benchmarks.link_round`).
+11 of 19 links reached 90% of bare sockets in the median. On `tuvara-day`, an update in the last 16 s delayed the commit by up to 14 s.
+
+## The last runs for release 0.4.0
+
+All ran on 32 idle vCPUs of an AMD EPYC, in three alternations. `tuvara --scale 0.2` at fa93ecc9, with the p99 of rounds 1 and 2 in seconds:
+
+| | 0.3.1 | 0.4.0 | Wire floor |
+|---|---|---|---|
+| Lossless | 24.2/22.1, 21.5/18.6, 21.5/20.3 | 20.1/18.2, 18.8/16.7, 18.8/17.6 | 7.9, 7.0, 7.3 |
+| int4 | 16.2/11.0, 15.0/11.2, 15.3/11.4 | 8.7/6.8, 8.3/7.0, 8.9/7.1 | 1.7, 1.7, 1.7 |
+
+At 569ad80, the speedups were 1.27, 1.03 and 1.11 for lossless, and 1.72, 1.75 and 1.49 for int4. Regions and the exact summation cost nothing beyond that noise.
+
+At 36d7c811, `benchmarks/commit_cost.py --parameters 1e9 --encoding int4 --workers 8 --rounds 3` committed in 2.8-3.7 s (median 3.1), and 0.3.1 in 7.0-9.3 s (8.1).
+That is 2.6x, against a target of 5x. The replica's CPU time fell from 11-16 s to 4-6 s, but the workers' stayed at 4-7 s.
+
+At the same commit, Flower's round took 61.5, 43.3 and 41.3 s, and blockfed's 7.87, 6.21 and 6.19 s. That is no better than the 7.3x of 1e132ce (43.6 and 5.97 s).
+The median site spends 0.9-1.0 s between the end of its training and its first chunk.
+
+`taskset -c 30,31 python benchmarks/fault_machine_loss.py --overload-minutes 60 --seed 90107` ran at 36d7c811 on another machine, and **failed**.
+It counted all 4,200 updates, and no worker was suspected, suspended or lost, but there were three leader epochs instead of one. Other jobs could use the same two cores,
+and the machine's load reached 88, so the overload may have exceeded the target's threefold. The run was not repeated.
+
+NVIDIA FLARE 2.9.0, which took 1.3 times as long as Flower in an earlier run, was not run again.

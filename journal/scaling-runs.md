@@ -154,3 +154,35 @@ One machine cannot answer these, because its sites take half of the cores and it
 2. Do full-size transfers fill the paths between three regions, and what does the loss of the leader's region cost?
 
 The layout is that of release 0.3.0 above, which is the smallest with 64 server cores whose site machines are not the limit.
+
+Commit 5fa334ed ran once for each row, in this order, with `--processes 1 --staging-disk 0 --staging-memory 5000MiB`. Every round counted 400 sites and was verified.
+The floor used 406 connections to each of 64 server processes, with `--engines bundled --concurrency 1 --balance`. Times are seconds.
+
+| | GB up, down | p99 | Upload | Commit | Download | Server CPU |
+|---|---|---|---|---|---|---|
+| int4 | 59, 59 | 43.0, 38.1, 46.1 | 23-31 | 4.0-4.4 | 12-15 | 323-434 |
+| Lossless | 306, 293 | 91.7, 81.0, 80.5 | 47-53 | 4.0-5.8 | 31-36 | 903-931 |
+| Floor | 300, 300 | 57.7 | 34.1 | | 23.6 | 689 |
+| Floor | 59, 59 | 19.5 | 10.7 | | 8.8 | 161 |
+| 0.3.1, int4 | 59, 59 | 49.3, 50.0 | 27 | 9.6-10.8 | 16-17 | 444-524 |
+| 0.3.1, lossless | 306, 293 | 95.6, 91.0 | 54-59 | 6.7-6.9 | 31-32 | 1,044-1,078 |
+| Three regions, lossless | 306, 293 | 155.3, 159.4 | 94-105 | 18.4-20.2 | 36-43 | 1,149 |
+
+- One machine suggested 1.7x for int4, and separate machines give 1.15x, nearly all of it in the commit. The servers' processes use about 8 of the 64 cores, so the upload mostly waits. What it waits for was not traced.
+- The int4 floor is probably too high, because its pieces are small: at the lossless floor's rate, those bytes take 11 s.
+- Nesterov was not run. The simulator has no option for a server optimizer.
+- The regions had round trips of 80, 150 and 250 ms, and 10 Gbit/s. Their 14, 9 and 6 workers had 3,600, 2,800 and 1,800 MiB of staging memory and 8 GiB of staging disk,
+  because each region needs its own accumulators. The comparison with one region therefore includes less staging memory.
+- 40 s into the third round, all servers of `us`, which had the leader, were stopped with SIGSTOP. `eu` led after 6 s, voided the group after 11 s, and committed 180 updates
+  249 s into the round, against 124 s in the round before. The logs do not show why it took that long. The launch script's timeout ended the run during the download,
+  so that round has no p99 and was not verified.
+
+## Figures that were not repeated for release 0.4.0
+
+From 8 to 128 worker cores, throughput grew from 0.72 to 9.10 GB/s, an efficiency of 79%. Each batch waits for the slowest
+machine, and each replica receives the whole model.
+
+In `python -m benchmarks.many_sites` on one machine with 32 cores, each of 4,000 sites cost 1.20-1.25 times the server CPU of
+each of 400 in the medians, and 1.33 times in the worst round, which **misses** the target of 1.25.
+
+`python -m benchmarks.small_blocks --sites 4` commits 3,000 blocks in 1.7-2.0 s on that machine, which **misses** the target of 1 s.
