@@ -329,3 +329,22 @@ five alternating runs, here on an overloaded AMD EPYC machine.
 
 One site submits 1.23 GB/s of float32 and fetches 1.93 GB/s, or 0.94 and 0.97 GB/s beside a busy Python thread. **The target of 1.5 GB/s for submitting is missed.**
 These are medians of six rounds of `python benchmarks/interfaces.py dominant --client-only --workers 8` at commit 1e132ce, on 32 vCPUs of an AMD EPYC.
+
+## The features of 0.4.0
+
+One site, one replica, ternary in both directions, before the change below. The figures are the caller's CPU seconds in one run,
+on a heavily loaded machine. Small is 3 blocks of 1,406 parameters and 1,003 rows; large is 211 blocks of 90,902 and 1,000,003 rows.
+
+| Call | Small | Large |
+|---|---|---|
+| Operator's commands for statistics, agreement, quarantine, hyperparameters, results by site and the finish | 0.6-1.0 | 0.7-1.1 |
+| `fetch --with-private` | 0.8 | 1.4 |
+| `Client.fetch_retained_version` | 0.03 | 0.3 |
+| Three rounds of `join_federation`, with training and evaluations | 0.6 | 5.1 |
+| `join_continuously` until `max_rounds`, with 7 and 16 steps | 0.6 | 10.7 |
+| `report_statistics`, one numeric feature | 0.03 | 1.4-1.6 |
+| `site report-statistics`, two columns | 0.9 | 5.2 |
+
+The clearest gap was the numeric feature, which cost two to three times as much as strings: each value went through a Python test for NaN.
+Plain numbers now skip it. In alternating runs, a summary took 0.37/0.45/0.27 s instead of 1.62/1.77/1.58 s.
+Regions, a frozen base, `cluster run`, the trackers and many sites were not timed here.

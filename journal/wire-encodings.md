@@ -126,3 +126,8 @@ GB of float32 values per CPU second, out of cache, on an oversubscribed AMD EPYC
 
 `lossless` selects AVX-512, AVX2 or portable code at run time; the last reaches only 0.6 on x86-64.
 Adding a step and checking the digest together reach 3.4 for `lossless` and 3.3 for int8 (`python -m benchmarks.steps`).
+
+## A link of 10 Mbit/s
+
+On 10 Mbit/s, with 110 MB of blocks and rounds of 60 s, a `Client` counted in 4 of 8 rounds with lossless downloads, and in all with int4
+(`python -m benchmarks.slow_link --scale 0.1 --download D`).

@@ -54,8 +54,10 @@ def convert_values(name: str, values: Any) -> NDArray[Any]:
             f"feature {name!r} has the shape {array.shape}; give one value for each example, such "
             "as the mean of each image"
         )
-    items = [None if _is_missing(item) else item for item in array]
-    types = set(map(type, items)) - {type(None)}
+    items = array.tolist()
+    if not (types := set(map(type, items)) - {type(None)}) <= {int, float}:
+        items = [None if _is_missing(item) else item for item in items]
+        types = set(map(type, items)) - {type(None)}
     if types and all(issubclass(item_type, str | bool | np.bool_) for item_type in types):
         return np.array([MISSING_CELL if item is None else str(item) for item in items], object)
     if not all(issubclass(item_type, numbers.Real) for item_type in types):
