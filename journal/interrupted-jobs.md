@@ -27,6 +27,7 @@ It does not check which power of 1/2 applies; [`loop_faults`](loop-fault-run.md)
 | 4c00131, before long validations and repeated signals were added | 1 | 264 | 12 | 0 | 0 | **14** |
 | a1c71bd | 2 | 240 | 54 | 0 | 0 | **3** |
 | 80e72dd | 3, 4 and 5, concurrently | 216 | 42 | 0 | **8**, of one job | 0 |
+| 592e8b3 | 4201 | 216 | 41 | 0 | 0 | 0 |
 
 The wrong private files had two causes, which need `join_federation` and an exception or `sys.exit`. Each was repeated in a script of three steps, which passes without the trigger and with `join_continuously`.
 
