@@ -66,3 +66,24 @@ So with all vCPUs busy, arithmetic costs about twice as much, and a pass over me
 - **Server CPU, 0.6.** That allows 160 s. The floor's half and the fold take 134, and the replicas and etcd at least 11.
 - **int4, 3x.** A round of 3.8 s would have 3.1 s outside the commit. The leader's four batches take 1.8 s. The download's floor, steps and BLAKE3 take 57 CPU s, or 1.8 s more.
 - **A first round** also has 9,600 handshakes, as does every real round. In one loaded process, a connection cost both ends 6 ms, of which OpenSSL's handshake had 40%.
+
+## The safe admission window: built, not timed
+
+[admission_window.patch](alternatives/admission_window.patch) is pipelined admission with these limits:
+
+- Each group has 100 slots. An upload holds one for 0.5 s at most, and none if its known link rate needs longer.
+- A window that stays full for 3 s admits everyone. Otherwise 10,000 stalled sites would start at 200 a second.
+- Nothing is delayed within 10 s of the deadline. A wait for a slot causes no compaction and no eviction.
+
+Its 7 tests pass, as do 200 new deterministic schedules with one slot, from seed 910000: 120 plain, 30 masked, 30 with regions and 20 combined.
+**It stays a patch, because it has had neither a timing nor a fault run.** It also raises the simulator's default staging, so time both trees with the same `--staging-memory`.
+A distant leader may lose by it: a slot's 0.5 s include one round trip.
+
+## Ideas tried for each missed target
+
+| Target | Limit | Trials |
+|---|---|---|
+| Lossless p99, and server CPU | TLS and passes over memory, as above | [Own record layer](tls-records.md): round 6%, servers 14%. Fused checksum: within the noise. [Native runs](flat-requests.md): 1% of CPU. |
+| int4 p99 | Four serial batches, then the download's arithmetic | Pipelined admission: 11%. Deferred replies, and priorities: none. |
+| Flower | Not profiled. At 36d7c811 the median site has fetched at 1.7 s, trained at 1.9, sends from 2.8 to 4.2, is accepted at 5.1 and ends at 6.2. | None on these phases. The 0.9 s before the first chunk and the 0.9 s after the last come next. |
+| 64 server cores, and the commit's part that overlaps no transfer | Not examined here; see [the commit's cost](commit-cost.md) | None here |

@@ -103,3 +103,7 @@ revocations, and backups and restores, and workers would still get the whole lis
 At b088394, `python -m benchmarks.leader_cost --sites 10000 --site-processes 20` ran three times on 32 AMD EPYC cores, within 20,000 open files.
 The first round, with its handshakes, counted every site at a p99 of 98.5, 92.5 and 86.7 s: 60-68 s for the upload, and 24-31 s for the download.
 All servers together used 265-308 CPU seconds. Each run was stopped before its second round ended, so the leader's share was not printed.
+
+Those 87-99 s are first rounds, so a later round's cost does not apply to them. One run of 3,000 sites in 5 processes, on a loaded machine, took 9.0, 3.9 and 4.1 ms
+of leader CPU for each site, at a p99 of 20.2, 14.3 and 14.2 s. So the leader's CPU time was 1.3 times the first round's p99, and 0.85 of the later ones'.
+At 9 ms, 10,000 sites need 90 s. That suggests the leader's CPU as the limit, and no other wait; it was not confirmed with 10,000.
