@@ -37,6 +37,9 @@ lets `operator revoke` find it. Other processes check only revocations.
 
 - Invitations are signed locally, so they need the directory from `init`, and the log does not name a person for them.
 - `operator add` generates the key, which the issuer then hands over. The issuer can sign any certificate anyway.
+- Certificates can be limited to studies, and every router enforces that. No command sets the limit yet. With further studies, it needs
+  `Router.study_name` set in their processes, and `covers_study` in the handlers that open and list studies.
+- A restore is tested through its replay of a real snapshot, not on a restored cluster.
 - The deterministic simulation has no named operator. No step of a round reads the registry.
 
 ## etcd
@@ -44,3 +47,6 @@ lets `operator revoke` find it. Other processes check only revocations.
 An installed `etcd` on `PATH` already preceded the pinned 3.4.16, which is still conda-forge's newest. We considered searching all of `PATH`
 for the newest release, and did not build it. Once all members run 3.5, the data no longer opens with 3.4, and 3.6 does not follow 3.4.
 A restart of blockfed must not make that choice. A member now logs a warning when it starts 3.4.
+
+`tests/metadata` gives 161 passes and 2 expected failures both on Debian unstable's 3.5.30, its newest, and on conda-forge's 3.4.16.
+Neither offers 3.6, which remains untested.

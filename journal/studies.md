@@ -27,7 +27,15 @@ studies' processes as children. The options below were compared by reasoning; on
 
 ## What was tested
 
-The cluster tests in the patch need `Client(study=)`, and have not passed with it.
+One run each, on a loaded machine:
+
+- `tests/cluster/test_studies.py`: 8 of 8 in 40 s, with three replicas and two workers. They cover a study's crash and rollback, a
+  revocation, uninvited sites at every node, one token for two studies, `--from`, archiving, a restore, and a finished study's stop.
+  `Client(study=)` does not exist, so a stand-in copied the site's credential to a second directory with the study's ports.
+  That tests the servers, and says nothing about a shared directory, policy or budget.
+- `tests/deterministic/test_further_study.py`: 6 of 6, of which three are random schedules with the history checker. The test writes the default
+  study's keys itself. The checker knows no revocation, so the revocation cases omit P7, and the masked one also P4.
+  A wrong guess: a sealed round keeps a revoked site's update in its ledger, and holds its blocks.
 
 ## Open points
 
