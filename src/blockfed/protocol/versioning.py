@@ -2,10 +2,10 @@
 
 from blockfed.protocol.errors import ErrorCode, RequestError
 
-RELEASE = "0.4.0"
+RELEASE = "0.4.1"
 # Raised by each release that adds a field, a code or an endpoint.
-PROTOCOL_VERSION = 4
-MIN_PROTOCOL_VERSION = 3  # of the previous release, the oldest that this one works with
+PROTOCOL_VERSION = 5
+MIN_PROTOCOL_VERSION = 3  # of release 0.3.1, the oldest that this one works with
 
 # The release that sends no version, and what stands for its versions.
 UNVERSIONED_RELEASE = "0.1.0"
