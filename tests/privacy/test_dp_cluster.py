@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+import tomli_w
 import torch
 from opacus import GradSampleModule
 from safetensors.numpy import save_file
@@ -739,3 +740,32 @@ def test_finished_study_ends_both_loops_and_no_error_is_reported(cluster, direct
 
     assert [line.record.kind for line in read_log(directory)] == ["update"]
     assert directory.name not in cluster.operator.get_status().site_errors
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_sent"),
+    [
+        ({}, True),
+        ({"delta": 1e-6, "epsilon": 8}, True),
+        ({"epsilon": 0.5}, False),
+        ({"delta": 1e-9}, False),
+    ],
+    ids=str,
+)
+def test_stored_update_is_sent_only_within_the_current_budget(
+    cluster, directory, sent_requests, changes, is_sent
+):
+    kill_point = "blockfed.protocol.sites.UploadPlan.build_frame"
+    job = KILLED_JOB.replace("range(2)", f"range({PLANNED_STEP_COUNT - 1})")
+    command = [sys.executable, "-c", job, directory, kill_point]
+    assert subprocess.run(command, cwd=ROOT_DIRECTORY).returncode == -signal.SIGKILL
+    budget = BudgetLedger(directory).read_budget().model_dump() | changes
+    (directory / "policy.toml").write_text(tomli_w.dumps({"differential_privacy": budget}))
+
+    with Client(directory) as client, contextlib.suppress(PolicyError):
+        for submission in client.pending_submissions:
+            submission.wait_until_accepted(60)
+
+    assert bool(sent_requests) == any(directory.glob("outbox/*.json")) == is_sent
+    resumed_epsilons = [line.record.epsilon for line in read_log(directory)][1:]
+    assert resumed_epsilons == [BudgetLedger(directory).compute_spent_epsilon()] * is_sent

@@ -11,11 +11,15 @@ from typing import Any
 
 from blockfed.client.fetch import Profile
 from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.codec import Encoding
+from blockfed.model.layout import Layout
 from blockfed.protocol.evaluation import EvaluationRequest
+from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.sites import Declaration, Refusal, Telemetry
 from blockfed.protocol.statistics import StatisticsReport
 from blockfed.site.pinned_profile import pin_profile
 from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
 from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record
 from blockfed.site.privacy.policy import PolicyError, PolicyFile
 from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
@@ -32,6 +36,7 @@ class EgressGuard:
         self._directory = site_directory
         self._pinned_profile: Profile | None = None
         self._logged_entries: weakref.WeakSet[OutboxEntry] = weakref.WeakSet()
+        self._epsilons: dict[str, tuple[float, float]] = {}  # delta and epsilon, by update ID
         self._logged_regions = weakref.WeakKeyDictionary[OutboxEntry, set[str]]()
         self._log_lock = threading.Lock()  # an upload and a persistence may authorize one entry
 
@@ -51,7 +56,7 @@ class EgressGuard:
         policy_file.check_declaration(record.declaration)
         policy_file.check_lookup_tables(record.changed_tables)
         if not is_charged:
-            self._read_epsilon(policy_file, record.declaration)
+            self._check_epsilon(policy_file, record.declaration, is_resend)
         return policy_file
 
     def authorize_update(
@@ -61,6 +66,11 @@ class EgressGuard:
         self.check_profile(profile)
         policy_file = self.check_update(entry.record, is_resumed or entry in self._logged_entries)
         policy_file.check_envelope(entry.declaration.envelope)
+        if policy_file.policy.fixed_upload_size and _is_size_variable(entry, profile.layout):
+            policy_file.refuse_egress(
+                "the size of the update depends on its values",
+                "Submit it again, or remove fixed_upload_size",
+            )
         self.allowed_regions = policy_file.policy.allowed_regions
         with self._log_lock:
             if entry in self._logged_entries:
@@ -70,7 +80,7 @@ class EgressGuard:
                 kind="update",
                 is_resumed=is_resumed,
                 declaration=entry.declaration,
-                epsilon=self._read_epsilon(policy_file, entry.declaration),
+                epsilon=self._check_epsilon(policy_file, entry.declaration),
                 payload_bytes=entry.estimate_size(profile.layout),
                 payload_digest=compute_payload_digest(entry.record.checksums),
             )
@@ -146,7 +156,7 @@ class EgressGuard:
         """Return the figures that the policy allows, or None if there are none."""
         try:
             policy_file = PolicyFile(self._directory)
-            epsilon = self._read_epsilon(policy_file, declaration)
+            epsilon = self._check_epsilon(policy_file, declaration)
         except (BlockfedError, OSError):  # telemetry must not fail an authorized update
             return None
         figures: dict[str, Any] = {"duty_cycle": duty_cycle, "link_rate": link_rate}
@@ -154,21 +164,39 @@ class EgressGuard:
             # The training time depends on the sampled records, and has no noise.
             figures |= {"duty_cycle": None, "privacy_budget": (epsilon, budget.epsilon)}
         if (allowed_names := policy_file.policy.allowed_telemetry) is not None:
-            figures = {name: figures.get(name) for name in allowed_names}
+            figures = {name: value for name, value in figures.items() if name in allowed_names}
         return Telemetry(**figures) if figures else None
 
-    def _read_epsilon(self, policy_file: PolicyFile, declaration: Declaration) -> float | None:
-        """Under differential privacy, raise unless the budget's ledger covers the update."""
-        if not policy_file.policy.differential_privacy:
+    def _check_epsilon(
+        self, policy_file: PolicyFile, declaration: Declaration, is_resend: bool = False
+    ) -> float | None:
+        """Return the update's epsilon at the current delta, or raise if it exceeds the budget."""
+        if not (budget := policy_file.policy.differential_privacy):
             return None
-        epsilons = BudgetLedger(self._directory).read_file().update_epsilons
-        if declaration.update_id not in epsilons:
+        ledger, update_id = BudgetLedger(self._directory), declaration.update_id
+        recorded_epsilons = ledger.read_file().update_epsilons
+        if update_id not in recorded_epsilons:
             policy_file.refuse_egress(
                 "the update is not from a PyTorch loop with a PrivateTrainer, or that job was "
                 "killed before the ledger recorded it",
                 "Use one, because of [differential_privacy]",
             )
-        return epsilons[declaration.update_id]
+        # The ledger stores no delta, so its epsilon is valid only for the submission itself.
+        delta, epsilon = self._epsilons.get(update_id) or (
+            None if is_resend else budget.delta,
+            recorded_epsilons[update_id],
+        )
+        if delta != budget.delta:  # all charges so far include those of the update
+            epsilon = compute_epsilon(count_steps(ledger.read_file().charges), budget.delta)
+        retained_epsilons = {k: x for k, x in self._epsilons.items() if k in recorded_epsilons}
+        self._epsilons = retained_epsilons | {update_id: (budget.delta, epsilon)}
+        if epsilon > budget.epsilon:
+            policy_file.refuse_egress(
+                f"the site's steps have epsilon={epsilon:.3f} at delta={budget.delta:g}, above "
+                f"the budget of {budget.epsilon:g}",
+                "Raise epsilon",
+            )
+        return epsilon
 
     def _append_record(self, policy_file: PolicyFile, **fields: Any) -> None:
         append_record(self._directory, EgressRecord(policy_digest=policy_file.digest, **fields))
@@ -177,3 +205,19 @@ class EgressGuard:
 def compute_payload_digest(checksums: Mapping[int, int]) -> str:
     """Hash the payloads' checksums, by chunk index, which saves a pass over the payloads."""
     return hashlib.sha256(json.dumps(sorted(checksums.items())).encode()).hexdigest()
+
+
+def _is_size_variable(entry: OutboxEntry, layout: Layout) -> bool:
+    """Return whether a payload is compressed, or only some masked chunks are wide."""
+    if not entry.matches_layout(layout):  # it is checked again before its upload
+        return False
+    record, declaration = entry.record, entry.declaration
+    chunks = [layout.chunks[index] for index in record.sizes]
+    if declaration.wide_chunks:
+        wide_chunks = declaration.wide_chunks
+        return any(c.can_be_wide and not contains_chunk(wide_chunks, c.index) for c in chunks)
+    return Encoding.LOSSLESS in (
+        record.encodings.get(chunk.index)
+        or chunk.infer_legacy_encoding(declaration.encoding, record.sizes[chunk.index])
+        for chunk in chunks
+    )

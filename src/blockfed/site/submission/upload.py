@@ -139,7 +139,6 @@ class UpdateSender:
     async def _advance_update(self, wait_while: tuple[UpdateState, ...]) -> None:
         backoff = Backoff()
         completion: Completion | None = None
-        telemetry: Telemetry | None = None
         unreachable_workers: list[Address] = []
         dropped_id = ""
         while True:
@@ -150,7 +149,6 @@ class UpdateSender:
                 poll_seconds=self._leader.poll_seconds,
                 upload_bytes_per_second=self.bytes_per_second,
                 unreachable_workers=tuple(unreachable_workers),
-                telemetry=telemetry if completion else None,
                 dropped_update_id=dropped_id,
             )
             authorize = partial(self._authorize_request, created_at=get_monotonic_time())
@@ -179,7 +177,6 @@ class UpdateSender:
                     await backoff.sleep()
                 elif self._before_completion:
                     await self._before_completion()
-                telemetry = self._build_telemetry()
 
     async def _authorize_request(
         self, request: SubmitRequest, created_at: float = math.inf
@@ -188,6 +185,8 @@ class UpdateSender:
             request = request.replace(unreachable_workers=())
         if self._authorize_update and not self._is_declared:
             await self._authorize_update(None)
+        if request.completion:
+            request = request.replace(telemetry=self._build_telemetry())
         return request if self._is_rate_allowed() else request.replace(upload_bytes_per_second=None)
 
     async def _upload_chunks(
