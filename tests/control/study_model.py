@@ -64,7 +64,8 @@ class Study(contextlib.ExitStack):
         if regions:  # agreement needs three updates in one region
             for site in ("b", "c", "late"):
                 path = self._sites[site] / "policy.toml"
-                path.write_text(f"allowed_regions = {[regions[-1]]}\n{path.read_text()}")
+                keys = f"allowed_regions = {[regions[-1]]}\nallow_unmasked_sums = true\n"
+                path.write_text(keys + path.read_text())
         self._values, self._round_counts = {"trunk": 0, "rare": 0}, Counter()
         self._rate = self._committed_rate = self.number = 0
         self.is_finished = False

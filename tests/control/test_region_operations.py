@@ -41,7 +41,9 @@ def test_extension_and_rollback_apply_to_every_group(tmp_path):
         operator, clients = stack.enter_context(cluster).operator, []
         for index, region in enumerate(SITE_REGIONS):
             directory = cluster.enroll_site(f"site-{index}")
-            (directory / "policy.toml").write_text(f'allowed_regions = ["{region}"]\n')
+            (directory / "policy.toml").write_text(
+                f'allowed_regions = ["{region}"]\nallow_unmasked_sums = true\n'
+            )
             clients.append(stack.enter_context(Client(directory)))
 
         def commit_round():

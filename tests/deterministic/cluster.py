@@ -147,6 +147,7 @@ class Cluster:
         policy, image = "", {}
         if regions := self.config.allowed_regions.get(node.peer.name):
             policy += f"allowed_regions = {json.dumps(regions)}\n"
+            policy += "allow_unmasked_sums = true\n" * (not self.probe.is_masked)
         if self.probe.is_masked:
             policy += f'mask_service_key = "{get_public_key(SERVICE_KEY)}"\n'
             image[SIGNING_KEY_FILE_NAME] = _derive_signing_key(node.peer.name).private_bytes(

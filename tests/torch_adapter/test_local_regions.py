@@ -99,7 +99,9 @@ def test_client_and_both_loops_train_through_three_regions(operator, tmp_path):
     wait_until(lambda: count_workers() == [1, 1, 1], "a worker in each region")
     directories = operator.enroll_sites(dict.fromkeys(REGIONS, ()), tmp_path / "sites")
     for region, directory in directories.items():  # locally, every region is equally near
-        (directory / "policy.toml").write_text(f'allowed_regions = ["{region}"]')
+        (directory / "policy.toml").write_text(
+            f'allowed_regions = ["{region}"]\nallow_unmasked_sums = true'
+        )
 
     with ThreadPoolExecutor() as executor:
         trainers = train_with_client, train_in_rounds, train_continuously

@@ -3,7 +3,7 @@
 If the profile or an offer has `region_names`, a site times empty requests to `/v1/chunks` of each
 region. It then adds `regions` to `/v1/version`, `/v1/update` and `/v1/update/persist`: the
 reachable ones as `preferred`, the nearest first, and any restriction as `allowed`. It checks each
-plan's `region` before it sends a chunk.
+plan's `region` before it sends a chunk, and for an unmasked update also `server_regions`.
 """
 
 from typing import Annotated
@@ -37,6 +37,9 @@ class RegionInfo(Record):
 
 class RegionList(Record):
     regions: tuple[RegionInfo, ...]
+    # Of every worker and replica, also a lost one. None stands for a server without a known region.
+    # Empty from a leader below protocol version 5.
+    server_regions: tuple[Name | None, ...] = ()
 
 
 # Served by the coordinator, from feature level 4.

@@ -98,6 +98,10 @@ class RegionSelector:
             await self._fetch_regions()
         return not self.regions.keys().isdisjoint(names)
 
+    async def fetch_server_regions(self) -> tuple[str | None, ...]:
+        """Return the leader's current `RegionList.server_regions`."""
+        return (await self._list_regions()).server_regions
+
     async def verify_region(self, name: str | None = None) -> None:
         """Drop region `name`, by default the nearest one, if none of its workers answers.
 

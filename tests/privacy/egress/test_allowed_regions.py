@@ -45,9 +45,13 @@ def uploads(cluster, monkeypatch):
     return streams
 
 
-def allow_region(site, name):
-    (site / "new.toml").write_text(f'allowed_regions = ["{name}"]')
+def write_policy(site, text):
+    (site / "new.toml").write_text(text)
     (site / "new.toml").replace(site / "policy.toml")
+
+
+def allow_region(site, name):
+    write_policy(site, f'allowed_regions = ["{name}"]\nallow_unmasked_sums = true')
 
 
 @pytest.mark.parametrize("region", ["us", "eu"])
@@ -109,3 +113,9 @@ def test_invalid_allowed_regions_are_an_error(tmp_path, value):
 
     with pytest.raises(ConfigurationError, match="allowed_regions"):
         read_policy(tmp_path)
+
+
+def test_site_check_reports_a_server_in_an_excluded_region(site):
+    write_policy(site, 'allowed_regions = ["eu"]')
+
+    assert "allow_unmasked_sums = true" in run_blockfed("site", "check", site, check=False).stdout

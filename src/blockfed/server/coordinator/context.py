@@ -144,6 +144,10 @@ class LeaderContext(LeaderTerm):
         placements = self.state_store.placements
         return [g for g in self.groups.values() if g.pool.members or g.name in placements]
 
+    def list_worker_regions(self) -> set[str | None]:
+        """Return the regions of all groups but the retired ones. None is the default group's."""
+        return {group.region for group in self.list_known_groups()}
+
     def can_retire_group(self, name: str) -> bool:
         """Return whether the group is lost, and each of its workers is revoked or has moved."""
         group, revoked_ids = self.groups[name], self.state_store.state.revoked_credentials

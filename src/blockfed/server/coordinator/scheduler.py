@@ -37,6 +37,7 @@ from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
 
 REGION_CHECK_SECONDS = 10
+REGION_RETRY_SECONDS = 2  # a replica without a known region blocks restricted, unmasked updates
 
 logger = logging.getLogger(__name__)
 
@@ -72,8 +73,12 @@ class RoundScheduler:
 
     async def _maintain_regions(self) -> NoReturn:
         context = self._context
+
+        def has_all_regions() -> bool:
+            return len(context.state_store.state.replica_regions) >= len(context.replicas)
+
         while True:
-            await asyncio.sleep(REGION_CHECK_SECONDS)
+            await asyncio.sleep(REGION_CHECK_SECONDS if has_all_regions() else REGION_RETRY_SECONDS)
             if any(group.region for group in context.groups.values()):
                 await context.record_replica_regions()
             for name in list(filter(context.can_retire_group, context.state_store.placements)):

@@ -31,6 +31,7 @@ from blockfed.site.diagnostics.tls_diagnostics import (
 )
 from blockfed.site.privacy.masking import UpdateMask, fetch_masking_parameters
 from blockfed.site.privacy.policy import PolicyError, read_policy
+from blockfed.site.privacy.residency import check_server_regions
 from blockfed.transport.connections.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.regions import RegionSelector
@@ -253,6 +254,14 @@ class Diagnosis:
         parts += [f"{name} unreachable" for name in selector.regions if name not in names]
         result = ", ".join(parts) or "the federation has none"
         if home_name := next(filter(choice.allows_region, names), None):
+            try:
+                if not read_policy(self._directory).mask_service_key:
+                    async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
+                        await check_server_regions(self._directory, selector)
+            except TimeoutError:
+                raise CheckError("no leader lists the regions", "Tell the operator.") from None
+            except ConfigurationError as error:
+                raise CheckError(str(error), "Until then, no update is sent.") from None
             self._add_finding("regions", f"{result}; uploads go to {home_name}")
         else:
             remedy = (

@@ -97,6 +97,10 @@ allowed_lookup_tables = []
 # The regions whose workers may receive this site's updates. The default is all.
 # allowed_regions = ["eu"]
 
+# Without secure aggregation, servers in the other regions can derive an update from the versions,
+# so none is sent while such a server exists. If true, this site accepts that risk.
+# allow_unmasked_sums = true
+
 # Only updates from DP-SGD are sent, up to this total budget, and no metrics. Keep the table last.
 # [differential_privacy]
 # epsilon = 8
@@ -130,6 +134,7 @@ class SitePolicy(Record):
     # uploaded whole; turn it on behind an untrusted proxy. See journal/lookup-tables.md.
     fixed_upload_size: StrictBool = False
     allowed_regions: Annotated[RegionNames, Field(min_length=1)] | None = None  # None: all
+    allow_unmasked_sums: StrictBool = False  # although a server is outside `allowed_regions`
     mask_service_key: Digest | None = None  # if set, only masked updates are sent
     min_contributors: PositiveCount = 3  # to a sum that includes a masked update of this site
     # Stops the servers from weighting a masked sum so that one site remains.

@@ -130,7 +130,8 @@ class RunDirectory:
             path = self.sites_directory / RESTRICTED_SITE / POLICY_FILE_NAME
             write_default_policy(path.parent)
             region = plan.get_site_region(RESTRICTED_SITE)
-            path.write_text(f'allowed_regions = ["{region}"]\n{path.read_text()}')
+            keys = f'allowed_regions = ["{region}"]\nallow_unmasked_sums = true\n'
+            path.write_text(keys + path.read_text())
 
     def get_stop_path(self, site: str) -> Path:
         """Return the file whose existence asks `site` to finish its update and exit."""

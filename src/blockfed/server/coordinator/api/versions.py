@@ -105,23 +105,25 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
 async def get_regions(context: LeaderContext, peer: Peer, _: Empty) -> RegionList:
     if peer.role is Role.SITE:
         await context.get_enrolled_site(peer)
-    addresses: dict[str, dict[str, Address]] = {}  # by region, then by node
+    worker_regions = context.list_worker_regions()
+    addresses: dict[str, dict[str, Address]] = {r: {} for r in worker_regions if r}  # then by node
     for group in context.list_known_groups():
         if group.region:
             # Also before their first assignment, or a site would rank the regions without it.
             members = sorted(group.pool.members.values(), key=lambda m: m.silent_seconds)
-            by_node = addresses.setdefault(group.region, {})
-            by_node.update((m.info.address.node, m.info.address) for m in members)
-    replica_regions = context.state_store.state.replica_regions.items()
+            addresses[group.region].update((m.info.address.node, m.info.address) for m in members)
+    replica_regions = context.state_store.state.replica_regions
+    server_regions = worker_regions.union(replica_regions.get(r.node) for r in context.replicas)
     return RegionList(
         regions=tuple(
             RegionInfo(
                 name=name,
                 probe_addresses=tuple(by_node.values())[:MAX_PROBE_ADDRESSES],
-                replica_names=tuple(r for r, region in replica_regions if region == name),
+                replica_names=tuple(r for r, region in replica_regions.items() if region == name),
             )
             for name, by_node in sorted(addresses.items())
-        )
+        ),
+        server_regions=tuple(sorted(server_regions, key=str)),
     )
 
 
