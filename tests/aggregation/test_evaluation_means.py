@@ -59,19 +59,33 @@ def test_omitted_reports_are_counted():
     [
         ("accuracy", [0.6, 0.9, 0], [80]),
         ("accuracy", [0.6, 0.9], [5, 80]),
-        ("accuracy", [60, 90, 0], [0.8]),
+        ("accuracy", [60, 90, 0, 0.8], [850]),
+        ("volume_loss_auc", [0.8, 0.8], [80]),
         ("accuracy", [0.001, 0.002, 1.0000001], []),
         ("bleu", [0.5, 3, 4], []),
         ("psnr", [0.5, 30, 40], []),
-        ("mae", [2, 3], [2500]),
+        ("mae", [2, 3, 2500], []),
+        ("hd95", [2.5, 2.6, 2.7, 80], []),
         ("mae", [0, 0, 3], []),
         ("error", [0.001, 0.002, 0.5], []),
         ("loss", [0.1, 0.1, 500], []),
     ],
 )
-def test_only_values_in_another_unit_are_outliers(name, values, outliers):
+def test_only_impossible_values_are_outliers(name, values, outliers):
     values_by_site = {str(index): value for index, value in enumerate(values + outliers)}
 
     sites = find_outlier_sites(name, values_by_site)
 
     assert sorted(values_by_site[site] for site in sites) == outliers
+
+
+@pytest.mark.parametrize("values", [[0.72, 0.725, 0.79, 0.78], [1.7976931348623157e308] * 4])
+def test_mean_does_not_depend_on_the_order_of_the_reports(values):
+    reports = [
+        EvaluationReport(site=str(i), version_number=0, example_count=100 + i, metrics={"x": value})
+        for i, value in enumerate(values)
+    ]
+
+    (mean,) = {summarize_reports(p, 200)["x"].mean for p in itertools.permutations(reports)}
+
+    assert min(values) <= mean <= max(values)

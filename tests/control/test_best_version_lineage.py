@@ -5,7 +5,7 @@ from contextlib import ExitStack
 
 import pytest
 
-from blockfed import Client, ConfigurationError
+from blockfed import Client
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.operator.lineage import find_discarded_versions
 from tests.control.harness import create_cluster, run_command
@@ -81,26 +81,23 @@ def test_failure_at_one_site_is_not_ignored_if_another_site_was_absent(cluster, 
     commit_and_evaluate(cluster, clients[:3], rmse=[1, 1, 1])
     commit_and_evaluate(cluster, clients, rmse=[50, 0.9, 0.9, 0.9])
 
-    with pytest.raises(ConfigurationError, match="best only without them"):
-        cluster.operator.find_best_version("rmse")
+    assert cluster.operator.find_best_version("rmse") == 1
+    assert "| 13.175 | 4 | 40 | 50 (a) |" in run_command(cluster, "version", "card", 2)
 
 
 def test_unit_of_one_site_does_not_select_the_best_version(cluster, clients, caplog):
     operator = cluster.operator
-    commit_and_evaluate(cluster, clients, auc=[0.6, 0.6, 0.6, 80], mae=[2, 2, 2, 900], rmse=[2] * 4)
-    number = commit_and_evaluate(
-        cluster, clients, auc=[0.9, 0.9, 0.9, 70], mae=[1, 1, 1, 990], rmse=[1, 1, 1, 50]
-    )
+    commit_and_evaluate(cluster, clients, auc=[0.6, 0.6, 0.6, 80], rmse=[2] * 4)
+    number = commit_and_evaluate(cluster, clients, auc=[0.9, 0.9, 0.9, 70], rmse=[1, 1, 1, 50])
 
-    assert [operator.find_best_version(name) for name in ("auc", "mae")] == [number, number]
-    assert "omits the outlying values of 'd'" in caplog.text
-    with pytest.raises(ConfigurationError, match="'d', and is the best only without them"):
-        operator.find_best_version("rmse")
+    assert [operator.find_best_version(name) for name in ("auc", "rmse")] == [number, number - 1]
+    assert "'d' omitted for the scale" in caplog.text
     cluster.close_round()
-    assert "'d' omitted for the scale" in run_command(cluster, "version", "compare", "auc")
-    assert "outlier" not in run_command(
-        cluster, "version", "card", number, "--no-site-names", "--json"
-    )
+    for arguments in [("compare", "auc"), ("show", number), ("card", number)]:
+        assert "'d' omitted for the scale" in run_command(cluster, "version", *arguments)
+    card = "version", "card", number, "--no-site-names"
+    assert "1 omitted for the scale" in run_command(cluster, *card)
+    assert '"d"' not in run_command(cluster, *card, "--json")
 
 
 def test_export_and_card_name_the_blocks_with_initial_values(cluster, clients, tmp_path, caplog):

@@ -2,11 +2,14 @@ import pytest
 
 from blockfed.model.best_versions import (
     compute_regressions,
+    resolve_sign,
     select_best_versions,
     select_comparable,
     select_retained_versions,
 )
+from blockfed.model.config import StoppingConfig
 from blockfed.model.evaluation import MetricSummary
+from blockfed.operator.evaluations import EvaluationTable
 
 
 def build_summaries(means_by_name, site_counts=(10, 10, 10, 10)):
@@ -93,3 +96,52 @@ def test_retention_keeps_the_best_final_version_of_each_site_count():
     summaries = build_summaries({"auc": [0.95, 0.9, 0.85, 0.8, 0.7]}, [1, 2, 2, 3, 4])
 
     assert select_retained_versions(summaries, summaries, (), 100, 16) == {0, 1, 3, 4}
+
+
+def build_series(*samples):
+    return {
+        number: MetricSummary(mean=mean, site_count=site_count, example_count=example_count)
+        for number, (mean, site_count, example_count) in enumerate(samples)
+    }
+
+
+@pytest.mark.parametrize("complete_count", [1, 5, 32])
+def test_version_without_the_largest_site_is_neither_comparable_nor_displaces(complete_count):
+    series = build_series((0.89, 3, 600), (0.76, 4, 2600), *[(0.75, 4, 2600)] * complete_count)
+    summaries = {number: {"auc": summary} for number, summary in series.items()}
+
+    assert series.keys() - select_comparable(series).keys() == {0}
+    assert select_retained_versions(summaries, summaries, (), 100, 1) == {1}
+
+
+def test_large_site_that_evaluated_once_does_not_exclude_the_other_versions():
+    series = build_series((0.5, 4, 20_600), *[(0.8, 3, 600)] * 32)
+
+    assert select_comparable(series) == series
+
+
+def test_retention_keeps_the_best_version_of_each_example_count():
+    series = build_series((0.9, 4, 600), (0.8, 4, 2600), *[(0.7, 4, 600)] * 32)
+    summaries = {number: {"auc": summary} for number, summary in series.items()}
+
+    assert select_retained_versions(summaries, summaries, (), 100, 16) == {0, 1}
+
+
+@pytest.mark.parametrize(
+    ("name", "direction", "expected"),
+    [("mean_auc", None, 20), ("mean_auc", "min", 21), ("val_loss", None, 21)],
+)
+def test_stopping_metric_has_the_first_slot(name, direction, expected):
+    means = {f"finding{i:02}_auc": [float(n == i) for n in range(22)] for i in range(20)}
+    summaries = build_summaries(means | {name: [0.5] * 20 + [0.9, 0.1]}, [10] * 22)
+    stopping = StoppingConfig(metric=name, direction=direction, max_rounds_without_improvement=50)
+
+    assert select_retained_versions(summaries, summaries, (), 100, 1, stopping) == {expected}
+    table = EvaluationTable(summaries, frozenset(summaries), stopping=stopping)
+    assert table.find_best_version(name) == expected
+    assert [row.version_number for row in table.list_rows(name) if row.is_best] == [expected]
+
+
+@pytest.mark.parametrize("name", ["graft_loss_auc", "finding_1_auc", "top_1_accuracy"])
+def test_last_word_decides_the_kind_of_a_metric(name):
+    assert resolve_sign(name, None) == 1

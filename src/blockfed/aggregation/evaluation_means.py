@@ -1,7 +1,6 @@
 """The means of the sites' evaluations, whose example counts are limited like those of updates."""
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 
@@ -17,10 +16,9 @@ from blockfed.model.evaluation import (
     SiteValue,
     Summaries,
 )
-from blockfed.model.metric_names import is_loss_metric, is_score_metric
+from blockfed.model.metric_names import is_score_metric
 
-MAX_FRACTION = 1.001  # allows for rounding
-MAX_SCALE_RATIO = 20  # of a value to the sites' median
+MAX_SCORES = 1.001, 100.1  # as a fraction and in percent, with an allowance for rounding
 
 
 def group_by_metric(reports: Iterable[EvaluationReport]) -> dict[str, list[EvaluationReport]]:
@@ -37,32 +35,29 @@ def _compute_count_limit(counts: Collection[int], max_count_ratio: float) -> flo
 
 
 def find_outlier_sites(metric_name: str, values: Mapping[str, float]) -> set[str]:
-    """Return the sites whose value has another scale than most, as a percentage among fractions."""
-    magnitudes = [abs(value) for value in values.values() if value]
-    if not magnitudes or is_loss_metric(metric_name):
-        return set()
-    median = statistics.median_low(magnitudes)
-    if not is_score_metric(metric_name):
-        limit = max(MAX_FRACTION, MAX_SCALE_RATIO * median)
-        return {site for site, value in values.items() if abs(value) > limit}
-    percent_sites = {site for site, value in values.items() if value > MAX_FRACTION}
-    if 2 * len(percent_sites) <= len(magnitudes):  # 0 is the same in both units
-        return percent_sites
-    fraction_sites = {site for site, value in values.items() if 0 < value <= MAX_FRACTION}
-    return fraction_sites if median > MAX_SCALE_RATIO else set()
+    """Return the sites whose score is impossible in the unit of most, as 80 among fractions.
+
+    Any other value may be a true result, however bad it is.
+    """
+    nonzero_count = sum(map(bool, values.values()))  # 0 is the same in both units
+    for limit in MAX_SCORES if is_score_metric(metric_name) else ():
+        sites = {site for site, value in values.items() if value > limit}
+        if 2 * len(sites) <= nonzero_count:
+            return sites
+    return set()
 
 
 def _select_samples(
     name: str, reports: Collection[EvaluationReport], max_count_ratio: float
 ) -> tuple[dict[str, tuple[float, int]], set[str]]:
     """Return the value and the weight by site with a plausible count, and the outlier sites."""
-    counts = [report.example_count for report in reports]
+    counts = [report.get_example_count(name) for report in reports]
     limit = _compute_count_limit(counts, max_count_ratio)
     largest_count = max((count for count in counts if count <= limit), default=0)
     samples = {
-        report.site: (report.metrics[name], int(min(report.example_count, limit)))
-        for report in reports
-        if not is_count_implausible(report.example_count, largest_count, 1, max_count_ratio)
+        report.site: (report.metrics[name], int(min(count, limit)))
+        for report, count in zip(reports, counts, strict=True)
+        if not is_count_implausible(count, largest_count, 1, max_count_ratio)
     }
     return samples, find_outlier_sites(name, {site: value for site, (value, _) in samples.items()})
 
@@ -103,7 +98,7 @@ def summarize_reports(
 ) -> Summaries:
     """Return the means of all `reports` on one version, for the metrics with the most sites."""
     groups = group_by_metric(report for report in reports if report.site not in revoked_sites)
-    names = sorted(groups, key=lambda name: -len(groups[name]))[:MAX_METRICS_PER_VERSION]
+    names = sorted(groups, key=lambda name: (-len(groups[name]), name))[:MAX_METRICS_PER_VERSION]
     return {name: _summarize_metric(name, groups[name], max_count_ratio) for name in names}
 
 
@@ -130,7 +125,7 @@ def list_site_results(
                 site=report.site,
                 metric=name,
                 value=report.metrics[name],
-                example_count=report.example_count,
+                example_count=report.get_example_count(name),
                 omission=omissions[report.site],
             )
             for report in sorted(group, key=lambda report: report.site)
@@ -171,6 +166,6 @@ def extend_summaries(summaries: Summaries, reports: Iterable[EvaluationReport]) 
     summaries = dict(summaries)
     for name, group in group_by_metric(reports).items():
         if name in summaries or len(summaries) < MAX_METRICS_PER_VERSION:
-            samples = [(report.metrics[name], report.example_count) for report in group]
+            samples = [(report.metrics[name], report.get_example_count(name)) for report in group]
             summaries[name] = summaries.get(name, MetricSummary()).add_values(samples)
     return summaries

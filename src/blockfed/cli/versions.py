@@ -146,8 +146,7 @@ def show_version(
         )
     for name, metric in evaluation.items():
         if metric.outlier_sites:
-            sites = format_names(metric.outlier_sites)
-            console.print(f"The mean of {name!r} omits the values of {sites} for their scale.")
+            console.print(f"The mean of {name!r} has {metric.format_omissions()}.")
 
 
 def compare_versions(
@@ -231,8 +230,9 @@ def export_version(
     if best is not None and (summary := evaluation.get(best)):
         text += (
             f"\nIts {best} is {summary.mean:.6g}, over {summary.site_count} sites and "
-            f"{summary.example_count:,} examples."
+            f"{summary.example_count:,} examples"
         )
+        text += f", with {omissions}." if (omissions := summary.format_omissions()) else "."
     result = {"version_number": number, "digest": digest, "path": path} | _describe_means(
         evaluation
     )
@@ -289,17 +289,15 @@ def _describe_means(summaries: Summaries) -> dict[str, Any]:
 
 
 def _format_evaluation(row: EvaluationRow) -> tuple[object, ...]:
-    notes = {
-        "best": row.is_best,
-        "few sites": not row.is_comparable,
-        f"{row.omitted_site_count} omitted for the example count": row.omitted_site_count,
-        f"{format_names(row.outlier_sites)} omitted for the scale": row.outlier_sites,
-        "rolled back": row.is_discarded,
-        "deleted": not row.is_retained,
-    }
-    text = ", ".join(note for note, applies in notes.items() if applies)
     worst = format_site_values(row.worst_sites)
-    return row.version_number, f"{row.mean:.6g}", row.site_count, row.example_count, worst, text
+    return (
+        row.version_number,
+        f"{row.mean:.6g}",
+        row.site_count,
+        row.example_count,
+        worst,
+        row.format_marks(),
+    )
 
 
 def _select_versions(status: ClusterStatus, series: Iterable[list[EvaluationRow]]) -> set[int]:

@@ -5,18 +5,21 @@ were best with a revoked site's reports.
 """
 
 import math
+import statistics
 from collections import defaultdict
-from collections.abc import Callable, Collection, Container, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from itertools import takewhile
 from typing import Literal, NamedTuple
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.config import StoppingConfig
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, MetricSummary, Summaries
 from blockfed.model.metric_names import is_loss_metric, list_directions
 from blockfed.model.schema import format_names
 
-MIN_COVERAGE = 0.75  # of a metric's typical site count
+MIN_COVERAGE = 0.75  # of a metric's typical site count, and of its typical example count
 MIN_RELATIVE_REGRESSION = 0.01
+NO_STOPPING = StoppingConfig.model_construct()
 
 Direction = Literal["max", "min"]
 MetricSeries = dict[int, MetricSummary]  # by version, in ascending order
@@ -34,6 +37,7 @@ class Regression(NamedTuple):
 class _Rank(NamedTuple):
     """The order in which optimal versions fill a limited number of slots."""
 
+    is_secondary: bool  # False for the version that `--best` selects in `stopping.metric`
     alternative_index: int  # 0 for an optimum; otherwise it is selected only after further reports
     is_discontinued: bool
     has_few_sites: bool
@@ -60,14 +64,18 @@ def get_series(summaries: Mapping[int, Summaries], metric_name: str) -> MetricSe
 
 
 def select_comparable(series: MetricSeries) -> MetricSeries:
-    """Omit the versions with few sites, whose means describe other data. At least one remains.
+    """Omit the versions with few sites or examples, whose means describe other data.
 
     The typical site count is a mean over reports, so that neither one version with every site nor
-    many versions with one site determine it.
+    many versions with one site determine it. The typical example count is a geometric mean, so that
+    a very large site that evaluated one version does not determine it. At least one remains.
     """
     counts = [summary.site_count for summary in series.values()]
     min_count = MIN_COVERAGE * sum(count**2 for count in counts) / max(sum(counts), 1)
-    return {n: summary for n, summary in series.items() if summary.site_count >= min_count}
+    series = {n: summary for n, summary in series.items() if summary.site_count >= min_count}
+    example_counts = {n: max(summary.example_count, 1) for n, summary in series.items()}
+    min_count = MIN_COVERAGE * statistics.geometric_mean(example_counts.values() or [1])
+    return {n: summary for n, summary in series.items() if example_counts[n] >= min_count}
 
 
 def find_optimum(series: MetricSeries, sign: int) -> int:
@@ -75,9 +83,13 @@ def find_optimum(series: MetricSeries, sign: int) -> int:
     return _sort_by_mean(series, sign)[0]
 
 
-def resolve_sign(metric_name: str, direction: Direction | None) -> int:
+def resolve_sign(
+    metric_name: str, direction: Direction | None, stopping: StoppingConfig = NO_STOPPING
+) -> int:
     """Return 1 if higher is better, or -1. Raises for a metric that must not select a version."""
-    if is_loss_metric(metric_name):
+    if metric_name == stopping.metric:  # the operator has chosen it, also if it is a loss
+        direction = direction or stopping.direction
+    elif is_loss_metric(metric_name):
         raise ConfigurationError(
             f"metric {metric_name!r} is a loss, which can rise while the predictions still "
             "improve; select by a task metric such as accuracy or AUC, or give a version number"
@@ -100,11 +112,13 @@ def select_retained_versions(
     recent_numbers: Container[int],
     latest_number: int,
     max_count: int,
+    stopping: StoppingConfig = NO_STOPPING,
 ) -> set[int]:
     """Return the `stored_numbers` that `--best` selects now, or can select after further reports.
 
     `summaries` has the versions that `--best` compares. The final and the provisional versions each
     get `max_count` slots. `recent_numbers` are retained anyway, so they need none as alternatives.
+    The alternatives of `stopping.metric` have further slots.
     """
     last_final = latest_number - MAX_REPORT_DELAY_ROUNDS
     final_numbers = {n for n in stored_numbers if n <= last_final}
@@ -112,19 +126,28 @@ def select_retained_versions(
 
     def list_provisional_alternatives(series: MetricSeries, sign: int) -> list[int]:
         """A later report can lower a provisional mean, so only a final one displaces another."""
-        numbers, min_site_count = [], 0
+        numbers: list[int] = []
+        better: list[MetricSummary] = []
         for number in _sort_by_mean(series, sign):
             if number in final_numbers:
-                min_site_count = max(min_site_count, series[number].site_count + 1)
-            elif number not in recent_numbers and series[number].site_count >= min_site_count:
+                better.append(series[number])
+            elif number not in recent_numbers and _has_more_data(series[number], better):
                 numbers.append(number)
         return numbers
 
-    return select_best_versions(
-        summaries, metric_names, max_count, final_numbers, _list_pareto_front
-    ) | select_best_versions(
-        summaries, metric_names, max_count, stored_numbers, list_provisional_alternatives
-    )
+    metric = stopping.metric or ""
+    primary = {n: {metric: value[metric]} for n, value in summaries.items() if metric in value}
+    return {
+        number
+        for variant in (summaries, primary)
+        for candidates, list_alternatives in (
+            (final_numbers, _list_pareto_front),
+            (stored_numbers, list_provisional_alternatives),
+        )
+        for number in select_best_versions(
+            variant, metric_names, max_count, candidates, list_alternatives, stopping
+        )
+    }
 
 
 def select_best_versions(
@@ -133,6 +156,7 @@ def select_best_versions(
     max_count: int,
     candidate_numbers: Container[int] | None = None,
     list_alternatives: Callable[[MetricSeries, int], list[int]] = lambda series, sign: [],
+    stopping: StoppingConfig = NO_STOPPING,
 ) -> set[int]:
     """Return up to `max_count` candidates, by default of all `summaries`, that are optimal.
 
@@ -147,11 +171,14 @@ def select_best_versions(
         comparable = {n: s for n, s in select_comparable(all_series).items() if n in series}
         site_count = max(summary.site_count for summary in series.values())
         signs, is_loss = list_directions(name), is_loss_metric(name)
+        if name == stopping.metric:
+            signs, is_loss = (resolve_sign(name, None, stopping),), False
         for sign in signs:
             entries = [(0, find_optimum(s, sign)) for s in (comparable, series) if s]
             entries += enumerate([] if is_loss else list_alternatives(series, sign), start=1)
             ranks += [
                 _Rank(
+                    is_secondary=name != stopping.metric or index > 0 or number not in comparable,
                     alternative_index=index,
                     is_discontinued=name not in current_metric_names,
                     has_few_sites=number not in comparable,
@@ -167,12 +194,20 @@ def select_best_versions(
 
 
 def _list_pareto_front(series: MetricSeries, sign: int) -> list[int]:
-    """Return the versions that are optimal for some minimum site count, most sites first."""
+    """Return the versions that are optimal for some minimum coverage, the largest first."""
     numbers: list[int] = []
     for number in _sort_by_mean(series, sign):
-        if not numbers or series[number].site_count > series[numbers[-1]].site_count:
+        if _has_more_data(series[number], (series[n] for n in numbers)):
             numbers.append(number)
     return numbers[::-1]
+
+
+def _has_more_data(summary: MetricSummary, others: Iterable[MetricSummary]) -> bool:
+    """Return whether `select_comparable` can omit all `others` and keep `summary`."""
+    return all(
+        summary.site_count > other.site_count or summary.example_count > other.example_count
+        for other in others
+    )
 
 
 def _sort_by_mean(series: MetricSeries, sign: int) -> list[int]:

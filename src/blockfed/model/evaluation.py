@@ -1,11 +1,13 @@
 """The sites' evaluations of committed versions, as the ledgers keep them."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Iterable, Sequence
 from functools import cached_property
 from typing import Annotated, Self
 
 from blockfed.model.metric_names import list_directions
-from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Count, Name, Record
+from blockfed.model.record import EMPTY_DICT, OMIT_IF_EMPTY, OMIT_IF_NONE, Count, Name, Record
+from blockfed.model.schema import format_names
 
 EVALUATION_WINDOW = 32  # this many of the latest versions accept reports without a request
 # A report can arrive after the next ledger was built, and then waits for the one after it.
@@ -15,12 +17,17 @@ MAX_METRICS_PER_SITE = 120  # of one version; each may take one of an etcd trans
 
 
 class EvaluationReport(Record):
-    """Metrics of one example count. A site's reports on one version share no metric name."""
+    """A site's reports on one version share no metric name."""
 
     site: str
     version_number: int
     example_count: int
     metrics: dict[str, float]
+    # From feature level 5: the counts that replace `example_count`, by metric.
+    example_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = EMPTY_DICT
+
+    def get_example_count(self, metric_name: str) -> int:
+        return self.example_counts.get(metric_name, self.example_count)
 
     @property
     def id(self) -> tuple[int, str, str]:
@@ -81,7 +88,7 @@ class MetricSummary(Record):
     # Reports with an implausible count, which are not in the other fields. From feature level 3.
     omitted_site_count: Annotated[int, OMIT_IF_EMPTY] = 0
     # No ledger stores the remaining fields.
-    # Sites whose value has another scale, and the mean with them.
+    # Sites whose score is impossible in the others' unit, and the mean with them.
     outlier_sites: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
     mean_with_outliers: Annotated[float | None, OMIT_IF_NONE] = None
     # The extremes of the values in `mean`. None if a ledger with reports is lost.
@@ -94,20 +101,27 @@ class MetricSummary(Record):
         extremes = (self.lowest if sign > 0 else self.highest for sign in signs)
         return list(dict.fromkeys(filter(None, extremes)))
 
+    def format_omissions(self) -> str:
+        return format_omissions(self.outlier_sites, self.omitted_site_count)
+
     def add_values(self, samples: Iterable[tuple[float, int]]) -> Self:
         """Return the summary with one more site for each value and example count."""
-        mean, total_count, site_count = self.mean, self.example_count, self.site_count
-        for value, example_count in samples:
-            total_count, site_count = total_count + example_count, site_count + 1
-            share = example_count / total_count
-            mean = mean * (1 - share) + value * share
+        if not (samples := list(samples)):
+            return self
+        site_count = self.site_count + len(samples)
+        samples += [(self.mean, self.example_count)] if self.site_count else []
+        total_count, values = sum(count for _, count in samples), [value for value, _ in samples]
+        # `fsum` does not depend on the order of the reports. Halves cannot overflow in it.
+        mean = 2 * math.fsum(value / 2 * (count / total_count) for value, count in samples)
+        mean = min(max(mean, min(values)), max(values))
         return self.replace(mean=mean, example_count=total_count, site_count=site_count)
 
     def remove_site_fields(self) -> Self:
         return self.replace(outlier_sites=(), mean_with_outliers=None, lowest=None, highest=None)
 
     def remove_site_names(self) -> Self:
-        return self.remove_site_fields().replace(
+        return self.replace(
+            outlier_sites=("",) * len(self.outlier_sites),
             lowest=self.lowest and self.lowest.replace(site=""),
             highest=self.highest and self.highest.replace(site=""),
         )
@@ -139,3 +153,14 @@ class Evaluations(Record):
 
 def format_site_values(values: Iterable[SiteValue]) -> str:
     return " to ".join(f"{x.value:.4g} ({x.site})" if x.site else f"{x.value:.4g}" for x in values)
+
+
+def format_omissions(outlier_sites: Sequence[str], omitted_site_count: int) -> str:
+    """Describe the reports that a mean lacks by a rule, and not by the operator's choice."""
+    notes = []
+    if outlier_sites:
+        sites = format_names(outlier_sites) if all(outlier_sites) else len(outlier_sites)
+        notes.append(f"{sites} omitted for the scale")
+    if omitted_site_count:
+        notes.append(f"{omitted_site_count} omitted for the example count")
+    return ", ".join(notes)

@@ -9,14 +9,15 @@ MAXIMIZED_METRICS = frozenset(
     {"accuracy", "acc", "auc", "auroc", "auprc", "f1", "dice", "iou", "precision", "recall"}
     | {"sensitivity", "specificity", "bleu", "rouge", "psnr", "ssim", "r2"}
 )
-INVERTING_WORDS = frozenset({"1", "neg", "negative", "negated", "minus", "inv", "inverse"})
+INVERTING_WORDS = frozenset({"neg", "negative", "negated", "minus", "inv", "inverse"})
+SUBTRACTION_PATTERN = re.compile(r"^-|^1(?![0-9])|(?<![0-9])1 *-")  # `1-auc`, but not `top_1_acc`
 LOSS_WORDS = frozenset({"loss", "logloss", "nll", "perplexity", "entropy", "crossentropy", "bce"})
 
 
 def list_directions(metric_name: str) -> tuple[int, ...]:
     """Return (1,) if higher is better, (-1,) if lower is, and both if the name does not tell."""
     words = _split_words(metric_name)
-    if words and INVERTING_WORDS.isdisjoint(words) and not metric_name.startswith("-"):
+    if words and INVERTING_WORDS.isdisjoint(words) and not SUBTRACTION_PATTERN.search(metric_name):
         if words[-1] in MAXIMIZED_METRICS:
             return (1,)
         if words[-1] in MINIMIZED_METRICS:
@@ -25,7 +26,8 @@ def list_directions(metric_name: str) -> tuple[int, ...]:
 
 
 def is_loss_metric(metric_name: str) -> bool:
-    return not LOSS_WORDS.isdisjoint(_split_words(metric_name))
+    """Only the last word counts, because a finding's name can have one, as in `graft_loss_auc`."""
+    return not LOSS_WORDS.isdisjoint(_split_words(metric_name)[-1:])
 
 
 def is_score_metric(metric_name: str) -> bool:

@@ -1,10 +1,12 @@
 """The evaluations of several versions, and the choice among them."""
 
+import contextlib
 import logging
 from dataclasses import dataclass
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import (
+    NO_STOPPING,
     Direction,
     MetricSeries,
     find_optimum,
@@ -12,9 +14,8 @@ from blockfed.model.best_versions import (
     resolve_sign,
     select_comparable,
 )
-from blockfed.model.evaluation import SiteValue, Summaries
-from blockfed.model.metric_names import is_loss_metric, list_directions
-from blockfed.model.schema import format_names
+from blockfed.model.config import StoppingConfig
+from blockfed.model.evaluation import SiteValue, Summaries, format_omissions
 
 logger = logging.getLogger(__name__)
 
@@ -25,14 +26,25 @@ class EvaluationRow:
     mean: float
     site_count: int
     example_count: int
-    is_comparable: bool  # False: too few of the metric's sites evaluated this version
+    is_comparable: bool  # False: it has too few of the metric's sites or examples
     is_retained: bool
     is_best: bool  # `find_best_version` returns it
     omitted_site_count: int = 0  # reports with an implausible example count
-    outlier_sites: tuple[str, ...] = ()  # omitted, because their values have another scale
+    outlier_sites: tuple[str, ...] = ()  # omitted, because their scores are impossible
     mean_with_outliers: float | None = None
     is_discarded: bool = False  # by a rollback
     worst_sites: tuple[SiteValue, ...] = ()  # both extremes if the direction is unknown
+
+    def format_marks(self) -> str:
+        omissions = format_omissions(self.outlier_sites, self.omitted_site_count)
+        marks = {
+            "best": self.is_best,
+            "few sites": not self.is_comparable,
+            omissions: omissions,
+            "rolled back": self.is_discarded,
+            "deleted": not self.is_retained,
+        }
+        return ", ".join(mark for mark, applies in marks.items() if applies)
 
 
 @dataclass(frozen=True)
@@ -40,6 +52,7 @@ class EvaluationTable:
     summaries: dict[int, Summaries]  # by version
     retained_versions: frozenset[int]
     discarded_versions: frozenset[int] = frozenset()  # the latest does not descend from them
+    stopping: StoppingConfig = NO_STOPPING
 
     @property
     def metric_names(self) -> list[str]:
@@ -48,14 +61,15 @@ class EvaluationTable:
     def list_rows(
         self, metric_name: str, direction: Direction | None = None
     ) -> list[EvaluationRow]:
-        """Return a row for each evaluated version. A loss or an unknown direction has no best."""
+        """Return a row for each evaluated version. A metric that `--best` refuses has no best."""
         series, best_number = get_series(self.summaries, metric_name), None
         comparable = select_comparable(self._select_lineage(series))
-        has_direction = direction or len(list_directions(metric_name)) == 1
-        candidates = self._select_retained(comparable)
-        if candidates and has_direction and not is_loss_metric(metric_name):
-            number = find_optimum(candidates, sign := resolve_sign(metric_name, direction))
-            best_number = None if _is_ambiguous(candidates, number, sign) else number
+        if metric_name == self.stopping.metric:
+            direction = direction or self.stopping.direction
+        with contextlib.suppress(ConfigurationError):
+            sign = resolve_sign(metric_name, direction, self.stopping)
+            if candidates := self._select_retained(comparable):
+                best_number = find_optimum(candidates, sign)
         return [
             EvaluationRow(
                 version_number=number,
@@ -72,22 +86,15 @@ class EvaluationTable:
     def find_best_version(self, metric_name: str, direction: Direction | None = None) -> int:
         """Return the lineage's best retained version. Warns if a deleted one is better."""
         series = select_comparable(self._select_lineage(get_series(self.summaries, metric_name)))
-        sign = resolve_sign(metric_name, direction)
+        sign = resolve_sign(metric_name, direction, self.stopping)
         if not (candidates := self._select_retained(series)):
             raise ConfigurationError(
                 f"no retained version has an evaluation of {metric_name!r} by enough sites, "
                 "apart from any that a rollback discarded"
             )
         number, optimum = find_optimum(candidates, sign), find_optimum(series, sign)
-        if series[number].outlier_sites:
-            sites = format_names(series[number].outlier_sites)
-            detail = f"the {metric_name!r} of version {number} omits the outlying values of {sites}"
-            if _is_ambiguous(candidates, number, sign):
-                raise ConfigurationError(
-                    f"{detail}, and is the best only without them; check whether they have another "
-                    "unit, and give a version number from `blockfed version compare`"
-                )
-            logger.warning("%s, which seem to have another unit", detail)
+        if omissions := series[number].format_omissions():
+            logger.warning("the %r of version %d has %s", metric_name, number, omissions)
         if series[optimum].mean != series[number].mean:
             message = "version %d has a better %r than version %d, but is no longer retained"
             logger.warning(message, optimum, metric_name, number)
@@ -98,17 +105,3 @@ class EvaluationTable:
 
     def _select_lineage(self, series: MetricSeries) -> MetricSeries:
         return {n: summary for n, summary in series.items() if n not in self.discarded_versions}
-
-
-def _is_ambiguous(series: MetricSeries, number: int, sign: int) -> bool:
-    """Return whether version `number` may be the best only because it omits a real, bad value.
-
-    A site with another unit is omitted from every version. Any other one may have failed here.
-    """
-    if (mean := (best := series[number]).mean_with_outliers) is None:
-        return False
-    return any(
-        not set(best.outlier_sites).issubset(other.outlier_sites)
-        and sign * other.mean > sign * mean
-        for other in series.values()
-    )

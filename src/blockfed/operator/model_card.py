@@ -133,6 +133,10 @@ class ModelCard:
                 ),
             ),
         ]
+        for name, summary in self.evaluation.items():
+            if omissions := summary.format_omissions():
+                text = f"The figures of {name} lack reports: {omissions}."
+                parts.insert(parts.index("## Lineage"), _escape_text(text))
         if self.excluded_report_counts:
             counts = ", ".join(f"{n} of {name}" for name, n in self.excluded_report_counts.items())
             text = f"The operator has excluded reports: {_escape_text(counts)}."
@@ -171,6 +175,7 @@ def build_model_card(
     first_versions: dict[str, int] = {}
     update_counts: dict[str, Counter[str]] = defaultdict(Counter)  # by block, then by site
     example_counts: dict[str, Counter[str]] = defaultdict(Counter)
+    round_counts: Counter[str] = Counter()  # manifests below feature level 4 have none
     value_ranges: list[HyperparameterRange] = []
     script_counts: dict[str | None, Counter[str]] = defaultdict(Counter)  # by digest, then by site
     for record, blocks in walk_lineage(find_record, newest):
@@ -181,9 +186,10 @@ def build_model_card(
             ranges.append(LineageRange(current, current, source))
         first_versions |= dict.fromkeys(blocks, current)
         values = record.manifest.hyperparameters
-        if value_ranges and (value_ranges[-1].first_version, value_ranges[-1].values) == (
-            current + 1,
-            values,
+        if (
+            value_ranges
+            and value_ranges[-1].first_version == current + 1
+            and json.dumps(value_ranges[-1].values) == json.dumps(values)  # 1 is not 1.0 or true
         ):
             value_ranges[-1] = replace(value_ranges[-1], first_version=current)
         elif values:
@@ -194,6 +200,9 @@ def build_model_card(
                 script_digests[update.site] = update.script_digest
                 update_counts[block][update.site] += 1
                 example_counts[block][update.site] += update.example_counts[block]
+        round_counts.update(
+            name for name, h in record.ledger.blocks.items() if name in blocks and not h.hold_reason
+        )
         for site, digest in script_digests.items():
             script_counts[digest][site] += 1
 
@@ -203,7 +212,11 @@ def build_model_card(
         contributors = [Contributor(site, updates[site], examples[site]) for site in sites]
         totals = len(updates), updates.total(), examples.total()
         return BlockSummary(
-            entry.revision, first_versions[name], *totals, contributors, entry.round_count
+            entry.revision,
+            first_versions[name],
+            *totals,
+            contributors,
+            max(round_counts[name], entry.round_count),
         )
 
     has_exclusion = any(exclusion.has_version(number) for exclusion in status.report_exclusions)

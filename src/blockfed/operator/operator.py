@@ -161,7 +161,7 @@ class Operator(OperatorSession):
         summaries = {number: self.get_evaluation(number, timeout) for number in numbers}
         evaluated_numbers = [number for number in numbers if summaries[number]]
         discarded = lineage.find_discarded_versions(self, status, evaluated_numbers, timeout)
-        return EvaluationTable(summaries, retained, discarded)
+        return EvaluationTable(summaries, retained, discarded, status.settings.stopping)
 
     def request_evaluation(self, number: int, timeout: float | None = None) -> None:
         """Ask every site to evaluate a retained version. `get_site_results` has the answers."""
@@ -197,7 +197,10 @@ class Operator(OperatorSession):
         direction: Direction | None = None,
         timeout: float | None = None,
     ) -> int:
-        """Return the current lineage's best retained version in a metric that is not a loss."""
+        """Return the current lineage's best retained version in a metric.
+
+        A loss is refused unless it is `stopping.metric`.
+        """
         return self.compare_versions(timeout=timeout).find_best_version(metric_name, direction)
 
     def pin_version(self, number: int, timeout: float | None = None) -> None:

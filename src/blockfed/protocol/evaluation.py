@@ -59,10 +59,13 @@ class ExclusionChange(Record):
 
 class EvaluationOverview(Record):
     summaries: dict[int, Summaries] = {}  # by version that is retained or recent
+    revision: str = ""  # changes if the means of any other version may have changed
 
 
 REPORT_EVALUATION = Call("/v1/evaluation/report", {Role.SITE}, EvaluationRequest, EvaluationReceipt)
-GET_EVALUATION = Call("/v1/evaluation/get", {Role.OPERATOR}, VersionNumber, EvaluationSummary)
+GET_EVALUATION = Call(
+    "/v1/evaluation/get", {Role.OPERATOR, Role.REPLICA}, VersionNumber, EvaluationSummary
+)
 # From feature level 4.
 GET_SITE_RESULTS = Call("/v1/evaluation/sites", {Role.OPERATOR}, VersionNumber, SiteResults)
 REQUEST_EVALUATION = Call("/v1/evaluation/request", {Role.OPERATOR}, EvaluationOrder, Empty)

@@ -279,6 +279,7 @@ class Coordinator:
             maintain_feature_level(self.context),
             *(send_mask_revocations(self._network, state_store, node) for node in mask_nodes),
             state_store.write_observations(),
+            state_store.complete_comparisons(),
             measure_agreement(self.context),
         )
 

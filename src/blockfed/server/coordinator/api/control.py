@@ -27,6 +27,7 @@ from blockfed.server.coordinator.state.settings import (
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import StoreUnavailableError
 
+SNAPSHOT_READ_TIMEOUT_SECONDS = 2  # a snapshot then names every version that may be the best
 TRANSIENT_KEY_PREFIXES = (
     LEADER_KEY,
     keys.PLACEMENT_KEY,
@@ -118,12 +119,14 @@ async def get_recent_actions(context: LeaderContext, _peer: Peer, _request: Empt
 
 
 async def get_snapshot(context: LeaderContext, _peer: Peer, _request: Empty) -> Snapshot:
+    await context.state_store.compare_versions(SNAPSHOT_READ_TIMEOUT_SECONDS)  # without the lock
     async with context.state_store.request_lock, context.state_store.lock:
         try:
             values = await context.state_store.read_values()
         except StoreUnavailableError as error:
             raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
         state, actions = context.state_store.state, tuple(context.state_store.actions)
+        state = state.replace(best_versions=await context.state_store.list_best_versions())
         evaluations = tuple(context.state_store.evaluations)
     await context.confirm_leadership()
     if state.feature_level < PROTOCOL_VERSION:  # a restored cluster must wait for these workers

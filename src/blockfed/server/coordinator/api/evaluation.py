@@ -30,11 +30,13 @@ from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import Refusal, build_refusal
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.state.evaluations import COMMIT_READ_TIMEOUT_SECONDS
 from blockfed.server.coordinator.state.history import MissingRecordError
 from blockfed.server.coordinator.state.state_store import StateStore, serialize_requests
 from blockfed.server.coordinator.term import LeaderTerm
 
-MAX_VALUES_PER_ROUND = 256  # for each site
+MAX_VALUES_PER_ROUND = 256  # for each site, unless the study is finished or paused
+MAX_REPORTS_PER_REQUEST = 4  # a few reports are smaller than one that repeats each metric's name
 REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order
 
 
@@ -68,8 +70,11 @@ async def get_site_results(term: LeaderTerm, _: Peer, request: VersionNumber) ->
 
 
 async def get_overview(term: LeaderTerm, _peer: Peer, _request: Empty) -> EvaluationOverview:
-    """Return the means as of the last status, which refreshes them."""
-    return EvaluationOverview(summaries=term.state_store.evaluation_history.get_cached_summaries())
+    """Omits the versions whose ledgers are not read yet."""
+    store = term.state_store
+    revision = store.evaluation_history.compute_revision(store.state)
+    comparison = await store.compare_versions(COMMIT_READ_TIMEOUT_SECONDS)
+    return EvaluationOverview(summaries=comparison.summaries, revision=revision)
 
 
 async def request_evaluation(term: LeaderTerm, peer: Peer, order: EvaluationOrder) -> Empty:
@@ -140,7 +145,7 @@ async def _record_report(
         return build_refusal(RefusalReason.STALE_BASE_VERSION, detail)
     try:
         committed_reports = await state_store.evaluation_history.list_reports(
-            number, state_store.round.parent, changes
+            number, state_store.round.parent, changes, site
         )
     except MissingRecordError as error:
         if not error.is_lost:
@@ -156,8 +161,16 @@ async def _record_report(
     new_names = [name for name in request.metrics if name not in reported_names]
     free_count = MAX_METRICS_PER_SITE - len(reported_names)
     if names := new_names[:free_count]:
-        _check_rate(state_store, site, len(names))
-        await state_store.write_evaluations(_build_reports(site, request, names))
+        if not state_store.is_idle:
+            _check_rate(state_store, site, len(names))
+        elif _is_round_full(state_store):  # no commit would end a wait
+            detail = (
+                f"the study is finished or paused, and holds its limit of {MAX_EVALUATION_BYTES:,} "
+                "bytes of evaluations; report again after the next version"
+            )
+            return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
+        feature_level = state_store.state.feature_level
+        await state_store.write_evaluations(_build_reports(site, request, names, feature_level))
     if excess_names := new_names[free_count:]:
         detail = (
             f"a site can report at most {MAX_METRICS_PER_SITE} metric names on a version; "
@@ -174,23 +187,33 @@ def _check_rate(state_store: StateStore, site: str, new_value_count: int) -> Non
     if value_count + new_value_count > MAX_VALUES_PER_ROUND:
         detail = f"site {site!r} can report {MAX_VALUES_PER_ROUND} metric values in one round"
         raise RequestError(ErrorCode.RATE_LIMITED, detail)
-    if sum(report.encoded_size for report in state_store.evaluations) >= MAX_EVALUATION_BYTES:
+    if _is_round_full(state_store):
         detail = f"the open round holds its limit of {MAX_EVALUATION_BYTES:,} bytes of evaluations"
         raise RequestError(ErrorCode.RATE_LIMITED, detail)
 
 
+def _is_round_full(state_store: StateStore) -> bool:
+    return sum(report.encoded_size for report in state_store.evaluations) >= MAX_EVALUATION_BYTES
+
+
 def _build_reports(
-    site: str, request: EvaluationRequest, names: Sequence[str]
+    site: str, request: EvaluationRequest, names: Sequence[str], feature_level: int
 ) -> list[EvaluationReport]:
+    """Return a report for each example count, or one for all: each takes a key in etcd."""
     metrics_by_count: dict[int, dict[str, float]] = defaultdict(dict)
     for name in names:
         metrics_by_count[request.example_counts[name]][name] = request.metrics[name]
-    return [
+    reports = [
         EvaluationReport(
             site=site, version_number=request.version.number, example_count=count, metrics=metrics
         )
         for count, metrics in metrics_by_count.items()
     ]
+    if feature_level < 5 or len(reports) <= MAX_REPORTS_PER_REQUEST:
+        return reports
+    metrics = {name: request.metrics[name] for name in names}
+    counts = {name: request.example_counts[name] for name in names}
+    return [reports[0].replace(metrics=metrics, example_counts=counts)]
 
 
 def _find_conflict(
@@ -200,7 +223,7 @@ def _find_conflict(
         name
         for report in reports
         for name in report.metrics.keys() & request.metrics.keys()
-        if report.example_count != request.example_counts[name]
+        if report.get_example_count(name) != request.example_counts[name]
         or not math.isclose(report.metrics[name], request.metrics[name], rel_tol=REPEAT_TOLERANCE)
     ]
     if not names:

@@ -54,13 +54,14 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         get_replica_statuses(context.network, context.replicas), _probe_mask_nodes(context)
     )
     state_store = context.state_store
-    await state_store.evaluation_history.refresh_summaries(
-        state_store.state,
-        state_store.round.parent,
-        state_store.evaluations,
-        REPLICA_STATUS_TIMEOUT_SECONDS,  # an old ledger must not delay the status
-    )
-    state = state_store.state
+    # An old ledger must not delay the status.
+    comparison = await state_store.compare_versions(REPLICA_STATUS_TIMEOUT_SECONDS)
+    state, parent = state_store.state, state_store.round.parent
+    best_numbers = set(state.best_versions)
+    if comparison.is_complete:
+        best_numbers = state_store.evaluation_history.select_best_versions(
+            comparison, state, parent
+        )
     blocks, lost_workers = describe_blocks(context), _find_lost_workers(context)
     mask_nodes = {name: r if isinstance(r, str) else None for name, r in mask_replies.items()}
     regions = describe_regions(context)
@@ -85,10 +86,10 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         retained_versions=tuple(state.retained_versions),
         pinned_versions=state.pinned_versions,
         version_names=state.version_names,
-        best_versions=state.best_versions,
+        best_versions=tuple(sorted(best_numbers)),
         requested_versions=tuple(state.evaluation_changes.get_open_requests(state.latest.number)),
         report_exclusions=state.evaluation_changes.exclusions,
-        rollbacks=state_store.evaluation_history.get_rollbacks(state),
+        rollbacks=comparison.get_rollbacks(state),
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
         waiting_for=None if _get_due_time(context) is None else context.activity,
         overdue_seconds=get_overdue_seconds(context),

@@ -1,8 +1,8 @@
-"""The evaluations in committed ledgers: each site's reports, and the best versions."""
+"""The results of each version, from the reports in committed ledgers and in the open round."""
 
 import asyncio
+import contextlib
 import time
-from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -14,13 +14,7 @@ from blockfed.aggregation.evaluation_means import (
     remove_excluded_values,
     summarize_reports,
 )
-from blockfed.model.best_versions import (
-    MetricSeries,
-    Regression,
-    compute_regressions,
-    group_by_metric,
-    select_retained_versions,
-)
+from blockfed.model.best_versions import Regression, compute_regressions, select_retained_versions
 from blockfed.model.evaluation import (
     MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
@@ -30,6 +24,7 @@ from blockfed.model.evaluation import (
     Summaries,
 )
 from blockfed.model.evaluation_changes import EvaluationChanges
+from blockfed.model.record import compute_digest
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
@@ -40,10 +35,9 @@ from blockfed.server.coordinator.state.history import (
     VersionHistory,
     read_unless_lost,
 )
+from blockfed.server.coordinator.state.report_cache import PackedReport, ReportCache
 
-COMMIT_READ_TIMEOUT_SECONDS = 0.5  # the next commit continues the reads
-
-_ReportIndex = Mapping[int, Sequence[EvaluationReport]]  # by evaluated version
+COMMIT_READ_TIMEOUT_SECONDS = 0.5  # the reads then continue in the background
 
 
 class _SummaryInputs(NamedTuple):
@@ -51,35 +45,56 @@ class _SummaryInputs(NamedTuple):
     max_count_ratio: float
     window_starts: list[int]
     exclusions: list[ReportExclusion]
-    report_count: int | None = None  # None: the version accepts no further report
+
+
+class _Result(NamedTuple):
+    inputs: _SummaryInputs
+    summaries: Summaries
+    unfiltered_summaries: Summaries  # with the revoked sites and the excluded values
+    value_count: int | None  # None: a ledger is missing
+    is_final: bool  # no report can follow
+
+
+class Comparison(NamedTuple):
+    """The results of the retained and the recent versions, which `version compare` lists."""
+
+    summaries: dict[int, Summaries]  # by version
+    unfiltered_summaries: dict[int, Summaries]
+    rollbacks: RollbackIndex | None  # None: not every one is found yet
+    unread_numbers: frozenset[int]  # whose ledgers had a read error, or were not read in time
+    is_timed_out: bool
+
+    @property
+    def is_complete(self) -> bool:
+        return self.rollbacks is not None and not self.unread_numbers
+
+    def get_rollbacks(self, state: ClusterState) -> RollbackIndex | None:
+        """Return None also if `state` has a rollback that followed the comparison."""
+        is_current = self.rollbacks and self.rollbacks.last_number >= state.min_base_version
+        return self.rollbacks if is_current else None
 
 
 class EvaluationHistory:
     """Reads a ledger when it is first needed, so that a new leader starts without any."""
 
     def __init__(self, history: VersionHistory, registry: Mapping[str, SiteRecord]) -> None:
+        self.has_timed_out = asyncio.Event()  # set by `compare_versions`
         self._history, self._registry = history, registry
-        self._report_indexes: dict[int, _ReportIndex] = {}  # by the ledger's version
-        self._summaries: dict[int, tuple[_SummaryInputs, Summaries]] = {}  # by evaluated version
-        self._stored_summaries: dict[int, Summaries] = {}  # as in the ledgers
+        self._reports = ReportCache(history)
+        self._results: dict[int, _Result] = {}  # by compared version
         self._rollbacks = RollbackIndex()
+        self._selection: tuple[object, set[int]] = None, set()  # the last inputs, and the result
 
     async def list_reports(
-        self, number: int, latest: VersionRecord, changes: EvaluationChanges
+        self,
+        number: int,
+        latest: VersionRecord,
+        changes: EvaluationChanges,
+        site: str | None = None,
     ) -> list[EvaluationReport]:
-        """Return the reports on version `number` in the ledgers up to `latest`."""
-        if not _is_final(number, latest) and number not in latest.ledger.evaluations.summaries:
-            return []
-        reports: list[EvaluationReport] = []
-        for ledger_number in changes.list_ledgers(number, latest.manifest.number):
-            if ledger_number not in self._report_indexes:
-                ledger = (await self._history.read_version(ledger_number)).ledger
-                index = defaultdict(list)
-                for report in ledger.evaluations.reports:
-                    index[report.version_number].append(report)
-                self._report_indexes[ledger_number] = index
-            reports += self._report_indexes[ledger_number].get(number, ())
-        return reports
+        """Return the reports on version `number` in the ledgers up to `latest`, or of `site`."""
+        reports = await self._list_packed_reports(number, latest, changes)
+        return [report.unpack_report() for report in reports if site in (None, report.site)]
 
     async def build_evaluations(
         self, state: ClusterState, parent: VersionRecord, reports: Sequence[EvaluationReport]
@@ -120,9 +135,15 @@ class EvaluationHistory:
     ) -> Summaries:
         """Return a version's means, with the pending `reports` and without revoked sites."""
         new_reports = latest.ledger.evaluations.list_new_reports(reports)
-        return await self._summarize_version(
-            number, state, self._list_revoked_sites(), latest, new_reports
-        )
+        revoked_sites = self._list_revoked_sites()
+        return (
+            await self._read_result(number, state, revoked_sites, latest, new_reports)
+        ).summaries
+
+    def compute_revision(self, state: ClusterState) -> str:
+        """Return a digest of all that can change the means of a version that is not compared."""
+        inputs = sorted(self._list_revoked_sites()), state.settings.rounds.max_count_ratio
+        return compute_digest(repr(inputs).encode() + state.evaluation_changes.encode())
 
     async def list_site_results(
         self,
@@ -144,96 +165,97 @@ class EvaluationHistory:
             changes.exclusions,
         )
 
-    async def refresh_summaries(
+    async def compare_versions(
         self,
         state: ClusterState,
         latest: VersionRecord,
         reports: Sequence[EvaluationReport],
-        timeout: float,
-    ) -> bool:
-        """Cache the retained versions' means and the rollbacks. Returns whether all are known."""
-        revoked_sites, is_complete = self._list_revoked_sites(), True
+        timeout: float | None,
+    ) -> Comparison:
+        """Return the results that can be read within `timeout` seconds."""
+        revoked_sites, numbers = self._list_revoked_sites(), _list_compared_numbers(state)
         new_reports = latest.ledger.evaluations.list_new_reports(reports)
-        recent_numbers = {*latest.ledger.evaluations.summaries}
-        numbers = recent_numbers.union(state.best_versions, (r.version_number for r in new_reports))
-        numbers.update(state.evaluation_changes.get_open_requests(state.latest.number))
+        results: dict[int, _Result] = {}
+        is_timed_out = False
         try:
             async with asyncio.timeout(timeout):
-                await self._index_rollbacks(state)
-                for number in sorted(numbers and numbers.union(state.retained_versions))[::-1]:
-                    await self._summarize_version(number, state, revoked_sites, latest, new_reports)
-        except (TimeoutError, RequestError):
-            is_complete = False
-        return is_complete
-
-    def get_rollbacks(self, state: ClusterState) -> RollbackIndex | None:
-        """Return None until `refresh_summaries` has found every rollback."""
-        return self._rollbacks if self._rollbacks.last_number >= state.min_base_version else None
+                with contextlib.suppress(RequestError):
+                    await self._index_rollbacks(state)
+                for number in sorted(numbers, reverse=True):
+                    with contextlib.suppress(RequestError):
+                        results[number] = self._results[number] = await self._read_result(
+                            number, state, revoked_sites, latest, new_reports
+                        )
+        except TimeoutError:
+            is_timed_out = True
+            self.has_timed_out.set()
+        has_rollbacks = self._rollbacks.last_number >= state.min_base_version
+        return Comparison(
+            {number: result.summaries for number, result in results.items()},
+            {number: result.unfiltered_summaries for number, result in results.items()},
+            self._rollbacks if has_rollbacks else None,
+            frozenset(numbers - results.keys()),
+            is_timed_out,
+        )
 
     def find_regressions(self, latest: VersionRecord) -> dict[str, Regression]:
-        """Compare the recent versions with the best, as far as `refresh_summaries` has got."""
-        summaries = self._select_summaries(latest, self._rollbacks)
+        """Compare the recent versions with the best, as of the last `compare_versions`."""
+        summaries = {number: result.summaries for number, result in self._results.items()}
+        summaries = select_lineage(summaries, self._rollbacks)
         recent = {n: s for n, s in summaries.items() if n in latest.ledger.evaluations.summaries}
         return compute_regressions(
             {n: s for n, s in summaries.items() if _is_final(n, latest)}, recent
         )
 
-    def get_cached_summaries(self) -> dict[int, Summaries]:
-        """Return the means by version, as far as `refresh_summaries` has got."""
-        return {number: summaries for number, (_, summaries) in self._summaries.items()}
+    def select_best_versions(
+        self, comparison: Comparison, state: ClusterState, record: VersionRecord
+    ) -> set[int]:
+        """Return the versions to keep for their results. `record` is the latest or the next one.
 
-    def get_series(self, metric_name: str, latest: VersionRecord) -> MetricSeries:
-        """Return a metric's means in the lineage, as far as `refresh_summaries` has got."""
-        return group_by_metric(self._select_summaries(latest, self._rollbacks)).get(metric_name, {})
+        A version whose result is unknown is kept. After a timeout, so is every evaluated one.
+        """
+        number, retained_numbers = record.manifest.number, set(state.retained_versions)
+        if not (max_count := state.settings.retention.best_versions):
+            return set()
+        best_numbers = retained_numbers & comparison.unread_numbers
+        if comparison.is_timed_out or comparison.rollbacks is None:
+            return best_numbers.union(
+                n for n in retained_numbers if comparison.unfiltered_summaries.get(n)
+            )
+        rollbacks = _add_record(comparison.rollbacks, state, record)
+        variants = [select_lineage(comparison.summaries, rollbacks)]
+        # A site may enroll again, as for a new key, and an exclusion may be undone.
+        if comparison.unfiltered_summaries != comparison.summaries:
+            variants.append(select_lineage(comparison.unfiltered_summaries, rollbacks))
+        recent_numbers = _list_recent_numbers(state, record)
+        arguments = retained_numbers, recent_numbers, number, max_count, state.settings.stopping
+        if self._selection[0] != (variants, arguments):  # each status request asks
+            selections = (select_retained_versions(variant, *arguments) for variant in variants)
+            self._selection = (variants, arguments), set().union(*selections)
+        return best_numbers | self._selection[1]
 
     async def update_retention(
         self, state: ClusterState, record: VersionRecord, reports: Sequence[EvaluationReport]
     ) -> ClusterState:
         """Return `state` with the best versions as of `record`, its latest or the next version."""
-        number, retained_numbers = record.manifest.number, set(state.retained_versions)
         parent = await self._history.read_record(state.latest)
-        is_complete = await self.refresh_summaries(
+        comparison = await self.compare_versions(
             state, parent, reports, COMMIT_READ_TIMEOUT_SECONDS
         )
-        rollbacks = self._rollbacks
-        if rollbacks.last_number == number - 1:
-            rollbacks = rollbacks.add_version(number, record.manifest.rollback_of, retained_numbers)
-        max_count = state.settings.retention.best_versions
-        recent_numbers = (
-            state.replace(latest=record.id).apply_retention(time.time()).recent_versions
-        )
-        variants = [self._select_summaries(record, rollbacks)]
-        # A site may enroll again, as for a new key, and an exclusion may be undone.
-        if self._list_revoked_sites() or state.evaluation_changes.exclusions:
-            variants.append({n: self._stored_summaries.get(n, s) for n, s in variants[0].items()})
-        best_numbers = set[int]()
-        for summaries in variants:
-            best_numbers |= select_retained_versions(
-                summaries, retained_numbers, recent_numbers, number, max_count
-            )
-        if max_count and not is_complete:
-            best_numbers.update(state.best_versions)
-        last_final = number - MAX_REPORT_DELAY_ROUNDS
-        self._summaries = {
-            n: entry
-            for n, entry in self._summaries.items()
-            if n >= last_final or n in retained_numbers
+        best_numbers = self.select_best_versions(comparison, state, record)
+        self._results = {
+            n: self._results[n] for n in self._results.keys() & _list_compared_numbers(state)
         }
-        self._stored_summaries = {
-            n: s for n, s in self._stored_summaries.items() if n in self._summaries
-        }
-        changes = state.evaluation_changes
-        requested_ledgers = {
-            ledger_number
-            for request in changes.requests
-            if request.after >= last_final
-            for ledger_number in changes.list_ledgers(request.version_number, number)
-        }
-        self._report_indexes = {
-            n: index
-            for n, index in self._report_indexes.items()
-            if n > last_final or n in requested_ledgers
-        }
+        if not comparison.is_timed_out:
+            number, changes = record.manifest.number, state.evaluation_changes
+            requested_ledgers = {
+                ledger_number
+                for request in changes.requests
+                if not changes.is_final(request.version_number, number)
+                for ledger_number in changes.list_ledgers(request.version_number, number)
+            }
+            self._reports.release_old_ledgers(number, requested_ledgers)
+        rollbacks = _add_record(self._rollbacks, state, record)
         return state.replace(
             best_versions=tuple(sorted(best_numbers)),
             rollbacks=rollbacks if state.feature_level >= 4 else None,
@@ -243,21 +265,25 @@ class EvaluationHistory:
         names = (name for name, site in self._registry.items() if site.state is SiteState.REVOKED)
         return frozenset(names)
 
-    def _select_summaries(
-        self, latest: VersionRecord, rollbacks: RollbackIndex
-    ) -> dict[int, Summaries]:
-        """Return the means of the lineage. The ledger supplies those that are not cached."""
-        summaries = latest.ledger.evaluations.summaries | self.get_cached_summaries()
-        return {n: value for n, value in summaries.items() if not rollbacks.is_discarded(n)}
+    async def _list_packed_reports(
+        self, number: int, latest: VersionRecord, changes: EvaluationChanges
+    ) -> list[PackedReport]:
+        if not _is_final(number, latest) and number not in latest.ledger.evaluations.summaries:
+            return []
+        reports: list[PackedReport] = []
+        for ledger_number in changes.list_ledgers(number, latest.manifest.number):
+            index = await self._reports.read_index(ledger_number, latest)
+            reports += index.reports.get(number, ())
+        return reports
 
-    async def _summarize_version(
+    async def _read_result(
         self,
         number: int,
         state: ClusterState,
         revoked_sites: frozenset[str],
         latest: VersionRecord,
         new_reports: Sequence[EvaluationReport],
-    ) -> Summaries:
+    ) -> _Result:
         changes = state.evaluation_changes
         inputs = _SummaryInputs(
             revoked_sites,
@@ -265,38 +291,48 @@ class EvaluationHistory:
             changes.list_window_starts(number),
             [exclusion for exclusion in changes.exclusions if exclusion.has_version(number)],
         )
+        cached = self._results.get(number)
+        cached = cached if cached and cached.inputs == inputs else None
+        if cached and cached.is_final:
+            return cached
         is_final = changes.is_final(number, latest.manifest.number)
-        cached_inputs, summaries = self._summaries.get(number, (None, {}))
-        if cached_inputs == inputs:
-            return summaries
         reports = [report for report in new_reports if report.version_number == number]
-        stored = await self._read_stored_summaries(number, latest)
-        self._stored_summaries[number] = stored or {}
+        ledger_number, packed = await self._find_summary_ledger(number, latest), []
         try:
-            if stored is not None or inputs.window_starts != [number]:
-                reports = await self.list_reports(number, latest, changes) + reports
+            if ledger_number is not None or inputs.window_starts != [number]:
+                packed = await self._list_packed_reports(number, latest, changes)
         except MissingRecordError as error:
-            summaries = extend_summaries(stored or {}, reports)
+            stored = {}
+            if ledger_number is not None:
+                ledger = (await self._history.read_version(ledger_number)).ledger
+                stored = ledger.evaluations.summaries[number]
+            unfiltered = extend_summaries(stored, reports)
             # A stored mean includes the excluded values.
             metrics = {exclusion.metric for exclusion in inputs.exclusions}
-            summaries = {k: v for k, v in summaries.items() if metrics.isdisjoint((k, None))}
-            inputs = inputs._replace(report_count=None if error.is_lost and is_final else -1)
+            summaries = {k: v for k, v in unfiltered.items() if metrics.isdisjoint((k, None))}
+            result = _Result(inputs, summaries, unfiltered, None, error.is_lost and is_final)
         else:
-            if not is_final:
-                inputs = inputs._replace(report_count=len(reports))
-            if inputs != cached_inputs:
-                included = remove_excluded_values(reports, inputs.exclusions)
-                summaries = summarize_reports(included, inputs.max_count_ratio, revoked_sites)
-        self._summaries[number] = inputs, summaries
-        return summaries
+            count = sum(len(r.names) for r in packed) + sum(len(r.metrics) for r in reports)
+            if cached and cached.value_count == count:
+                result = cached._replace(is_final=is_final)
+            else:
+                if packed and not cached:  # a revocation changes every version at once
+                    await asyncio.sleep(0)
+                reports += (report.unpack_report() for report in packed)
+                result = _Result(inputs, *_summarize_variants(reports, inputs), count, is_final)
+        return result
 
-    async def _read_stored_summaries(self, number: int, latest: VersionRecord) -> Summaries | None:
-        """Return the means in the last intact ledger that can have them. None: no reports."""
-        if not _is_final(number, latest):
-            return latest.ledger.evaluations.summaries.get(number)
-        for ledger_number in range(number + MAX_REPORT_DELAY_ROUNDS, number, -1):
-            if record := await read_unless_lost(self._history, ledger_number):
-                return record.ledger.evaluations.summaries.get(number)
+    async def _find_summary_ledger(self, number: int, latest: VersionRecord) -> int | None:
+        """Return the last intact ledger with means of version `number`. None: it has no reports."""
+        last_number = min(number + MAX_REPORT_DELAY_ROUNDS, latest.manifest.number)
+        for ledger_number in range(last_number, number, -1):
+            try:
+                index = await self._reports.read_index(ledger_number, latest)
+            except MissingRecordError as error:
+                if not error.is_lost:
+                    raise
+            else:
+                return ledger_number if number in index.summarized_numbers else None
         return None
 
     async def _index_rollbacks(self, state: ClusterState) -> None:
@@ -316,3 +352,36 @@ class EvaluationHistory:
 def _is_final(number: int, latest: VersionRecord) -> bool:
     """Return whether the ledgers up to `latest` have the last stored means of version `number`."""
     return number + MAX_REPORT_DELAY_ROUNDS <= latest.manifest.number
+
+
+def select_lineage(
+    summaries: Mapping[int, Summaries], rollbacks: RollbackIndex
+) -> dict[int, Summaries]:
+    return {n: value for n, value in summaries.items() if not rollbacks.is_discarded(n)}
+
+
+def _list_compared_numbers(state: ClusterState) -> set[int]:
+    return {*range(state.latest.number + 1)[-MAX_REPORT_DELAY_ROUNDS:], *state.retained_versions}
+
+
+def _list_recent_numbers(state: ClusterState, record: VersionRecord) -> set[int]:
+    return state.replace(latest=record.id).apply_retention(time.time()).recent_versions
+
+
+def _add_record(
+    rollbacks: RollbackIndex, state: ClusterState, record: VersionRecord
+) -> RollbackIndex:
+    if rollbacks.last_number != (number := record.manifest.number) - 1:
+        return rollbacks
+    return rollbacks.add_version(number, record.manifest.rollback_of, state.retained_versions)
+
+
+def _summarize_variants(
+    reports: Sequence[EvaluationReport], inputs: _SummaryInputs
+) -> tuple[Summaries, Summaries]:
+    """Return the means without the revoked sites and the excluded values, and with them."""
+    unfiltered = summarize_reports(reports, inputs.max_count_ratio)
+    if not inputs.exclusions and inputs.revoked_sites.isdisjoint(r.site for r in reports):
+        return unfiltered, unfiltered
+    included = remove_excluded_values(reports, inputs.exclusions)
+    return summarize_reports(included, inputs.max_count_ratio, inputs.revoked_sites), unfiltered

@@ -1,6 +1,7 @@
 """The state in etcd, mirrored in the leader's memory. Every write goes through here."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import time
@@ -47,7 +48,7 @@ from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
 from blockfed.server.coordinator.state.agreements import AgreementTable
 from blockfed.server.coordinator.state.audit import list_new_actions
 from blockfed.server.coordinator.state.charges import store_charges
-from blockfed.server.coordinator.state.evaluations import EvaluationHistory
+from blockfed.server.coordinator.state.evaluations import Comparison, EvaluationHistory
 from blockfed.server.coordinator.state.history import VersionHistory, find_outcome
 from blockfed.server.coordinator.state.lease_timer import LeaseTimer
 from blockfed.server.coordinator.state.multipliers import MultiplierHistory
@@ -309,6 +310,8 @@ class StateStore:
             and self.updates.count_refusals(site) >= STORED_REFUSAL_THRESHOLD
         ):
             detail = f"site {site!r} had {count} refusals in this round"
+            if self.is_finished:
+                raise RequestError(ErrorCode.BAD_REQUEST, f"{detail}, and the study is finished")
             raise RequestError(ErrorCode.RATE_LIMITED, detail)
 
     def is_acceptance_pending(self, acceptance: Acceptance) -> bool:
@@ -396,7 +399,7 @@ class StateStore:
         if not is_still_valid():
             return False
         await self._expire_records()
-        state = await self.evaluation_history.update_retention(self.state, record, self.evaluations)
+        state = await self._update_retention(record)
         live_leases = self.lease_timer.list_live_leases(state)
         state = change_state(
             state.apply_commit(record.id, record.manifest, time.time(), live_leases)
@@ -456,16 +459,43 @@ class StateStore:
         self, change: Callable[[ClusterState], ClusterState], action: Action | None
     ) -> None:
         """Apply `change`, which may raise. A retry that changes nothing is not logged again."""
-        await self._save_state(change(self.state), action)
+        state = change(self.state)
+        if released := set(self.state.retained_versions).difference(state.retained_versions):
+            # Reports, exclusions and revocations since the last commit change the best versions.
+            best_numbers = released.intersection(await self.list_best_versions())
+            state = state.replace(
+                best_versions=tuple(sorted({*state.best_versions, *best_numbers}))
+            )
+        await self._save_state(state, action)
 
     @serialize_requests
     async def apply_retention(self) -> None:
         """Apply changed retention settings without a commit, which a full disk would prevent."""
-        state = await self.evaluation_history.update_retention(
-            self.state, self.round.parent, self.evaluations
-        )
+        state = await self._update_retention(self.round.parent)
         state = state.apply_retention(time.time(), self.lease_timer.list_live_leases(state))
         await self._save_state(state)
+
+    async def compare_versions(self, timeout: float | None) -> Comparison:
+        return await self.evaluation_history.compare_versions(
+            self.state, self.round.parent, self.evaluations, timeout
+        )
+
+    async def list_best_versions(self) -> tuple[int, ...]:
+        """Return the current value of `state.best_versions`. The caller holds the lock."""
+        return (await self._update_retention(self.round.parent)).best_versions
+
+    async def complete_comparisons(self) -> NoReturn:
+        """Finish the reads that have timed out, and release the versions kept for them."""
+        has_timed_out = self.evaluation_history.has_timed_out
+        while True:
+            await has_timed_out.wait()
+            has_timed_out.clear()
+            state, parent = self.state, self.round.parent
+            comparison = await self.compare_versions(None)
+            best_numbers = self.evaluation_history.select_best_versions(comparison, state, parent)
+            if not best_numbers.issuperset(self.state.best_versions):
+                with contextlib.suppress(RequestError):  # the next commit releases them
+                    await self.apply_retention()
 
     async def save_records(self, records: Mapping[str, Record]) -> None:
         """Store `records` by key. No decision reads them, so this needs no lock."""
@@ -541,6 +571,9 @@ class StateStore:
         }
         await self._write_values(puts)
         self.evaluations += reports
+
+    async def _update_retention(self, record: VersionRecord) -> ClusterState:
+        return await self.evaluation_history.update_retention(self.state, record, self.evaluations)
 
     async def _load_updates(self, store: MetadataStore) -> None:
         """Repeat the events that etcd has recorded, in their order."""

@@ -4,12 +4,19 @@ import asyncio
 import contextlib
 import time
 
-from blockfed.model.best_versions import find_optimum, select_comparable
+from blockfed.model.best_versions import (
+    find_optimum,
+    group_by_metric,
+    resolve_sign,
+    select_comparable,
+)
 from blockfed.model.manifest import FinishReason
-from blockfed.model.metric_names import list_directions
 from blockfed.protocol.errors import RequestError
 from blockfed.server.coordinator.records import ClusterState
-from blockfed.server.coordinator.state.evaluations import COMMIT_READ_TIMEOUT_SECONDS
+from blockfed.server.coordinator.state.evaluations import (
+    COMMIT_READ_TIMEOUT_SECONDS,
+    select_lineage,
+)
 from blockfed.server.coordinator.state.state_store import StateStore
 
 SECONDS_PER_HOUR = 3600
@@ -49,18 +56,17 @@ async def select_finish_reason(store: StateStore, round_count: int) -> str | Non
 
 async def _has_plateau(store: StateStore) -> bool:
     """Only evaluated rounds that advanced a block count, from the best version or a resume."""
-    state, latest, evaluations = store.state, store.round.parent, store.evaluation_history
+    state = store.state
     limits = state.settings.stopping
     if not (limits.metric and limits.max_rounds_without_improvement):
         return False
-    await evaluations.refresh_summaries(
-        state, latest, store.evaluations, COMMIT_READ_TIMEOUT_SECONDS
-    )
-    series = select_comparable(evaluations.get_series(limits.metric, latest))
-    if not (series and (rollbacks := evaluations.get_rollbacks(state))):
+    comparison = await store.compare_versions(COMMIT_READ_TIMEOUT_SECONDS)
+    if comparison.is_timed_out or not (rollbacks := comparison.rollbacks):
         return False
-    signs = {"max": 1, "min": -1, None: list_directions(limits.metric)[0]}
-    first_number = find_optimum(series, signs[limits.direction])
+    all_series = group_by_metric(select_lineage(comparison.summaries, rollbacks))
+    if not (series := select_comparable(all_series.get(limits.metric, {}))):
+        return False
+    first_number = find_optimum(series, resolve_sign(limits.metric, None, limits))
     if not rollbacks.is_discarded(state.resumed_number):
         first_number = max(first_number, state.resumed_number)
     first, last = [

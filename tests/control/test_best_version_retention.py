@@ -1,0 +1,80 @@
+"""The best version stays retained and is in a backup, also if no commit follows a change."""
+
+from contextlib import ExitStack
+
+import pytest
+
+from blockfed import Client
+from blockfed.model.evaluation import MAX_METRICS_PER_SITE
+from blockfed.server.cluster.backup import write_backup
+from tests.control.harness import create_cluster
+from tests.control.test_best_version_lineage import commit_and_evaluate
+from tests.control.test_retention import run_rounds
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        cluster.operator.change_settings({"rounds.min_contributors": 1}, 60)
+        yield cluster
+
+
+@pytest.fixture
+def clients(cluster):
+    with ExitStack() as stack:
+        yield [stack.enter_context(Client(cluster.enroll_site(name))) for name in "ab"]
+
+
+def test_backup_has_the_best_version_after_the_finish(cluster, clients, tmp_path):
+    operator = cluster.operator
+    operator.change_settings({"retention.recent_versions": None})
+    for aucs in [(0.9, 0.1), (0.7, 0.7), (0.6, 0.6)]:
+        commit_and_evaluate(cluster, clients, auc=aucs)
+    operator.finish_study(60)
+    operator.revoke_site("b")
+
+    write_backup(operator, tmp_path / "backup", 60)
+
+    assert operator.find_best_version("auc") == 1
+    stored_digests = {path.name for path in (tmp_path / "backup" / "chunks").iterdir()}
+    assert stored_digests >= operator.get_record(1).chunk_digests
+    assert 1 in operator.get_status().best_versions
+
+
+@pytest.mark.parametrize("holder", ["pin", "name", "moved name", "lease"])
+def test_best_version_outlasts_its_holder(cluster, clients, holder):
+    operator = cluster.operator
+    operator.change_settings({"retention.best_versions": 0})
+    commit_and_evaluate(cluster, clients, auc=(0.9, 0.1))
+    with ExitStack() as stack:
+        if holder == "lease":
+            stack.enter_context(operator.lease_versions({1}, 60))
+        elif holder == "pin":
+            operator.pin_version(1)
+            stack.callback(operator.unpin_version, 1)
+        else:
+            operator.name_version(1, "release")
+            if holder == "name":
+                stack.callback(operator.unname_version, "release")
+            else:
+                stack.callback(operator.name_version, 0, "release", move=True)
+        for _ in range(3):
+            commit_and_evaluate(cluster, clients, auc=(0.7, 0.7))
+        operator.change_settings({"retention.best_versions": 1})
+        operator.exclude_report("b", 4, first_number=1)
+
+    assert operator.find_best_version("auc") == 1
+
+
+@pytest.mark.parametrize("command", ["finish_study", "pause_rounds"])
+def test_reports_do_not_wait_for_a_commit_of_an_idle_study(cluster, clients, command):
+    versions = [run_rounds(cluster, clients[0], 1).id for _ in range(3)]
+    getattr(cluster.operator, command)(60)
+    counts = {f"finding{index}_auc": 100 + index for index in range(MAX_METRICS_PER_SITE)}
+
+    for version in versions:
+        clients[0].report_evaluation(version, dict.fromkeys(counts, 0.5), counts, timeout=10)
+
+    for version in versions:
+        summaries = cluster.operator.get_evaluation(version.number)
+        assert {name: summary.example_count for name, summary in summaries.items()} == counts
