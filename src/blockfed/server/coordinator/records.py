@@ -163,6 +163,8 @@ class ClusterState(_StateHeader):
     announcement: Annotated[Announcement, Field(exclude_if=lambda a: not a.digest)] = Announcement()
     # From feature level 4, by replica name: the region that it last reported.
     replica_regions: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}
+    # From feature level 5, by the address of a worker with a region: its group and credential ID.
+    worker_groups: Annotated[dict[str, tuple[str, str]], OMIT_IF_EMPTY] = {}
     operators: Annotated[dict[str, OperatorRecord], OMIT_IF_EMPTY] = {}  # from feature level 4
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
