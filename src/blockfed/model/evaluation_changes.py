@@ -45,6 +45,12 @@ class EvaluationChanges(Record):
             raise ConfigurationError(f"a study can request at most {MAX_CHANGE_COUNT} evaluations")
         return self.replace(requests=(*others, request))
 
+    def reopen_requests(self, latest_number: int, after: int) -> Self:
+        """Give each request that is open at `latest_number` a further window after `after`."""
+        requests = self.get_open_requests(latest_number).values()
+        new_requests = (r.replace(after=after) for r in requests if r.after < after)
+        return self.replace(requests=(*self.requests, *new_requests))
+
     def set_excluded(self, exclusion: ReportExclusion, is_excluded: bool) -> Self:
         others = [other for other in self.exclusions if not _is_subset(other, exclusion)]
         if not is_excluded:

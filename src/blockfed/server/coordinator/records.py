@@ -289,6 +289,9 @@ class ClusterState(_StateHeader):
             lost_versions=((1, last_number),),
             has_only_accepted_losses=False,
             versions_before_loss=tuple(sorted(self.recent_versions)),
+            evaluation_changes=self.evaluation_changes.reopen_requests(
+                self.latest.number, last_number + 2
+            ),
         )
 
     @property
