@@ -78,7 +78,7 @@ def test_second_report_does_not_reveal_one_added_example(cluster):
 def test_command_sends_only_the_named_columns(cluster, tmp_path):
     site, path = cluster.enroll_site("table", ["xray"]), tmp_path / "patients.csv"
     rows = [f"p{i}; {40 + i};{'fm'[i % 2]}\r\n" for i in range(40)]
-    path.write_text("\ufeffID;Age;Sex\r\n" + "".join(rows) + ";;\r\n")
+    path.write_text("\ufeffID;Age;Sex\r\n" + "".join(rows) + "\r\n")
     command = "site", "report-statistics", site, path, "--count=xray=40"
 
     error = run_blockfed(*command, "--feature=sex").stderr

@@ -124,3 +124,20 @@ def test_differential_privacy_sends_only_the_public_counts(tmp_path):
 def test_invalid_feature_is_refused(summarize_values, values, edges, message):
     with pytest.raises(BlockfedError, match=message):
         summarize_values(values, edges)
+
+
+def test_large_missing_cell_is_sent_beside_only_small_bins(summarize_values):
+    summary = summarize_values([*np.linspace(12, 28, 20), *[None] * 1980], [20])
+
+    assert (summary.cells, summary.suppressed_count) == ({"(missing)": 1980}, 20)
+
+
+@pytest.mark.parametrize("dtype", [np.float64, np.float32])
+def test_bin_includes_its_lower_edge(summarize_values, dtype):
+    summary = summarize_values(np.array([0.5] * 30 + [0.7] * 40, dtype), [0.7])
+
+    assert summary.cells == {"..0.7": 30, "0.7..": 40}
+
+
+def test_equivalent_unicode_is_one_category(summarize_values):
+    assert summarize_values(["\u00d6dem", "O\u0308dem"] * 20).cells == {"\u00d6dem": 40}

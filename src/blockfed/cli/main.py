@@ -1,6 +1,7 @@
 """The entry point, and the one place where errors become messages."""
 
 import gc
+import io
 import sys
 from typing import Annotated
 
@@ -39,6 +40,8 @@ def read_global_options(
 
 
 def main() -> None:
+    if isinstance(sys.stdout, io.TextIOWrapper) and sys.stdout.encoding != "utf-8":
+        sys.stdout.reconfigure(errors="backslashreplace")
     add_commands(app, sys.argv[1:])
     gc.freeze()  # later collections, including those at exit, skip the imported modules
     try:

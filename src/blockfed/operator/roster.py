@@ -1,9 +1,7 @@
 """Reads a roster: a CSV table of sites, as spreadsheets save it."""
 
-import csv
-import io
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from pydantic import ValidationError
@@ -12,10 +10,10 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.record import Name, Record, describe_validation_error
 from blockfed.protocol.membership import SiteState, WeightMultiplier
+from blockfed.storage.csv_tables import find_table, parse_number
 
 MAX_ROSTER_BYTES = 16 << 20
 MAX_COLUMN_COUNT = 1000
-DELIMITERS = ",;\t|"
 FIELDS_BY_HEADING = {
     "name": "name",
     "site": "name",
@@ -30,8 +28,6 @@ FIELDS_BY_HEADING = {
 }
 BOOLEANS = {"yes": True, "true": True, "1": True, "no": False, "false": False, "0": False}
 NAME_RULE = "1 to 64 ASCII letters, digits, '.', '_' or '-', starting with a letter or a digit"
-
-Row = tuple[int, list[str]]  # the line number, and the cells without surrounding whitespace
 
 
 class RosterEntry(Record):
@@ -62,7 +58,7 @@ def parse_roster(
     Other columns are ignored. `site_names` are the federation's existing sites.
     """
     spellings = {name.lower(): name for name in site_names}
-    delimiter, header, rows = _find_header(text)
+    delimiter, _, header, rows = find_table(text, _is_header, "`name` and `modalities`")
     column_indexes = _index_columns(header)
     state_indexes = [i for i, cell in enumerate(header) if _normalize_heading(cell) == "state"]
     entries: dict[str, RosterEntry] = {}  # by lowercase name
@@ -125,8 +121,7 @@ def _parse_row(
     if known_modalities and not modalities:
         raise ConfigurationError(f"the row of {values['name']!r:.100} has no modality")
     multiplier = values.get("weight_multiplier") or "1"
-    separators = "," if delimiter == "," else ",."  # other delimiters come with decimal commas
-    if re.fullmatch(rf"[1-9]\d{{0,2}}[{separators}]\d{{3}}", multiplier):
+    if len(numbers := set(parse_number(multiplier, delimiter).values())) > 1:
         raise ConfigurationError(
             f"weight_multiplier {multiplier!r} may have decimals or thousands; write it as "
             f"{multiplier}0 or as {re.sub('[,.]', '', multiplier)}"
@@ -135,35 +130,12 @@ def _parse_row(
     is_read_only = BOOLEANS.get((values.get("is_read_only") or "no").lower())
     if is_read_only is None:
         raise ConfigurationError(f"read_only is {values['is_read_only']!r:.100}, not yes or no")
-    entry = build_entry(name, modalities, multiplier.replace(",", "."))
+    entry = build_entry(name, modalities, next(iter(numbers), multiplier))
     return entry.replace(is_read_only=is_read_only)
 
 
-def _find_header(text: str) -> tuple[str, list[str], Iterator[Row]]:
-    """Return the delimiter, the first row that has the required headings, and the rows below it."""
-    cause = ""
-    for delimiter in DELIMITERS:
-        rows = _read_rows(text, delimiter)
-        try:
-            for _, cells in rows:
-                if {"name", "modalities"} <= {
-                    FIELDS_BY_HEADING.get(_normalize_heading(c)) for c in cells
-                }:
-                    return delimiter, cells, rows
-        except ConfigurationError as error:
-            if delimiter == ",":  # under another delimiter, valid quoting can look invalid
-                cause = f" ({error})"
-    raise ConfigurationError(f"no row has the headings `name` and `modalities`{cause}")
-
-
-def _read_rows(text: str, delimiter: str) -> Iterator[Row]:
-    file = io.StringIO(text, newline=None)
-    reader = csv.reader(file, delimiter=delimiter, skipinitialspace=True, strict=True)
-    try:
-        for cells in reader:
-            yield reader.line_num, [cell.strip() for cell in cells]
-    except csv.Error as error:
-        raise ConfigurationError(f"line {reader.line_num}: invalid CSV: {error}") from None
+def _is_header(cells: list[str]) -> bool:
+    return {"name", "modalities"} <= {FIELDS_BY_HEADING.get(_normalize_heading(c)) for c in cells}
 
 
 def _index_columns(header: list[str]) -> dict[str, int]:

@@ -1,7 +1,6 @@
 """Builds, authorizes and sends a site's report for the data check."""
 
 import asyncio
-import logging
 import os
 from collections.abc import Mapping, Sequence
 from pathlib import Path
@@ -11,46 +10,32 @@ from pydantic import ValidationError
 
 from blockfed.client.fetch import fetch_profile
 from blockfed.client.session import Session
-from blockfed.model.record import Record, describe_validation_error
+from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
-from blockfed.protocol.statistics import (
-    REPORT_STATISTICS,
-    FeatureSummary,
-    StatisticsReport,
-)
+from blockfed.protocol.statistics import REPORT_STATISTICS, StatisticsReport
 from blockfed.site.privacy.policy import PolicyFile, SitePolicy
-from blockfed.site.privacy.summaries import StatisticsError, convert_values, summarize_feature
+from blockfed.site.privacy.summaries import StatisticsError, convert_values, round_count
+from blockfed.site.privacy.summary_history import (
+    HISTORY_FILE_NAME,
+    SummaryHistory,
+    read_history,
+    release_summary,
+)
 from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.updates.counts import (
     compute_block_counts,
     validate_count,
     validate_trained_counts,
 )
-from blockfed.storage.records import read_record, write_record
+from blockfed.storage.records import write_record
 from blockfed.transport.leader import LeaderClient
 
-RELEASES_FILE_NAME = "statistics.json"
-
 Bins = Mapping[str, Sequence[float]]
-
-logger = logging.getLogger(__name__)
-
-
-class _Release(Record):
-    example_count: int  # not rounded
-    policy_limits: tuple[int, int]
-    summary: FeatureSummary
-
-
-class _Releases(Record):
-    """Each feature's last summary, because two that differ by a few examples reveal those."""
-
-    features: dict[str, _Release] = {}
 
 
 class PreparedReport(NamedTuple):
     report: StatisticsReport
-    releases: _Releases
+    history: SummaryHistory
     policy_file: PolicyFile
 
 
@@ -84,28 +69,29 @@ def prepare_report(
 ) -> PreparedReport:
     """Apply the site's policy. This neither sends nor logs anything."""
     features, bins = {} if features is None else dict(features), bins or {}
-    policy_file, path = PolicyFile(site_directory), site_directory / RELEASES_FILE_NAME
+    policy_file = PolicyFile(site_directory)
     policy_file.check_statistics(features)
     if names := bins.keys() - features.keys():
         raise StatisticsError(f"bins has the keys {format_names(names)}, which features lacks")
-    policy = policy_file.policy
-    releases = dict(read_record(path, _Releases).features) if path.exists() else {}
+    policy, history = policy_file.policy, read_history(site_directory)
     try:
         summaries = {}
         for name, values in features.items():
-            if release := _release_feature(name, values, bins.get(name), policy, releases):
-                releases[name], summaries[name] = release, release.summary
+            array = convert_values(name, values)
+            summary, history = release_summary(history, name, array, bins.get(name), policy)
+            if summary:
+                summaries[name] = summary
         counts = _release_counts(example_counts, policy)
         report = StatisticsReport(example_counts=counts, features=summaries)
     except ValidationError as error:
         raise StatisticsError(f"invalid statistics: {describe_validation_error(error)}") from None
-    return PreparedReport(report, _Releases(features=releases), policy_file)
+    return PreparedReport(report, history, policy_file)
 
 
 async def send_report(
     leader: LeaderClient, site_directory: Path, prepared: PreparedReport
 ) -> StatisticsReport:
-    report, releases, policy_file = prepared
+    report, history, policy_file = prepared
 
     async def check_policy(request: StatisticsReport) -> StatisticsReport:
         if (await asyncio.to_thread(PolicyFile, site_directory)).policy != policy_file.policy:
@@ -121,7 +107,7 @@ async def send_report(
         block_counts={block: n for block, n in counts.items() if n and block in allowed_blocks},
         trained_counts=validate_trained_counts(schema, report.example_counts),
     )
-    await asyncio.to_thread(write_record, site_directory / RELEASES_FILE_NAME, releases)
+    await asyncio.to_thread(write_record, site_directory / HISTORY_FILE_NAME, history)
     await asyncio.to_thread(EgressGuard(site_directory).log_statistics, policy_file, report)
     await leader.call(REPORT_STATISTICS, report, None, check_policy)
     return report
@@ -131,35 +117,4 @@ def _release_counts(example_counts: Mapping[str, int], policy: SitePolicy) -> di
     if policy.differential_privacy:  # the true counts depend on each patient
         return dict(policy.differential_privacy.example_counts)
     counts = {k: validate_count(f"example_counts[{k!r}]", n) for k, n in example_counts.items()}
-    return {name: _round_count(count, policy) for name, count in counts.items()}
-
-
-def _round_count(count: int, policy: SitePolicy) -> int:
-    return count - count % policy.round_counts_to if count >= policy.get_min_cell_count() else 0
-
-
-def _release_feature(
-    name: str,
-    values: Any,
-    edges: Sequence[float] | None,
-    policy: SitePolicy,
-    releases: Mapping[str, _Release],
-) -> _Release | None:
-    array, minimum = convert_values(name, values), policy.get_min_cell_count()
-    limits, previous = (minimum, policy.round_counts_to), releases.get(name)
-    if len(array) < minimum:
-        logger.warning("feature %r is omitted: it has fewer than %d examples", name, minimum)
-        return None
-    if previous and 0 < abs(len(array) - previous.example_count) < minimum:
-        is_reusable = previous.policy_limits == limits
-        message = (
-            "feature %r %s: fewer than %d examples were added or removed since its last report"
-        )
-        logger.warning(message, name, "is not updated" if is_reusable else "is omitted", minimum)
-        return previous if is_reusable else None
-    summary = summarize_feature(name, array, edges, minimum)
-    summary = summary.replace(
-        cells={label: _round_count(count, policy) for label, count in summary.cells.items()},
-        suppressed_count=_round_count(summary.suppressed_count, policy),
-    )
-    return _Release(example_count=len(array), policy_limits=limits, summary=summary)
+    return {name: round_count(count, policy) for name, count in counts.items()}

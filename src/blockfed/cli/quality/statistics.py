@@ -1,7 +1,5 @@
 """The commands of the data check: a site's report, and the operator's table."""
 
-import csv
-from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -17,6 +15,7 @@ from blockfed.cli.options import (
     TimeoutOption,
 )
 from blockfed.cli.output import print_json, print_table
+from blockfed.cli.quality.patient_table import read_columns
 from blockfed.errors import ConfigurationError
 from blockfed.model.ledger import HoldReason
 from blockfed.model.schema import format_names
@@ -26,7 +25,6 @@ from blockfed.protocol.statistics import PRESENT_CELL, FeatureSummary, Statistic
 from blockfed.site import statistics
 from blockfed.site.dry_run import format_values
 
-MISSING_TEXTS = frozenset({"", "na", "n/a", "nan", "null"})
 FEATURE_HEADERS = ("feature", "examples", "mean", "deviation", "cells")
 
 
@@ -61,7 +59,7 @@ def report_statistics(
         raise typer.BadParameter(str(error), param_hint="--feature") from None
     if bool(table_file) != bool(feature or category):
         raise typer.BadParameter("give TABLE_FILE together with --feature or --category")
-    features = _read_columns(table_file, list(edge_texts), category or []) if table_file else {}
+    features = read_columns(table_file, list(edge_texts), category or []) if table_file else {}
     if is_dry_run:
         report = statistics.prepare_report(site_directory, counts, features, bins).report
     else:
@@ -94,38 +92,6 @@ def show_statistics(
         _print_check(check)
     else:
         print("No site has reported. See `blockfed site report-statistics --help`.")
-
-
-def _read_columns(
-    path: Path, numeric_names: Sequence[str], category_names: Sequence[str]
-) -> dict[str, list[float | str | None]]:
-    columns: dict[str, list[float | str | None]] = {
-        n: [] for n in (*numeric_names, *category_names)
-    }
-    try:
-        with path.open(encoding="utf-8-sig", newline="") as file:
-            delimiter = max(",;\t", key=file.readline().count)
-            file.seek(0)
-            reader = csv.reader(file, delimiter=delimiter, strict=True)
-            header = [name.strip().casefold() for name in next(reader, [])]
-            if names := [name for name in columns if header.count(name.casefold()) != 1]:
-                raise ValueError(f"line 1 must name each of the columns {format_names(names)} once")
-            indexes = {name: header.index(name.casefold()) for name in columns}
-            for row in (row for row in reader if any(map(str.strip, row))):
-                if len(row) != len(header):
-                    detail = f"{len(row)} fields, and the header has {len(header)}"
-                    raise ValueError(f"line {reader.line_num} has {detail}")
-                for name, index in indexes.items():
-                    text, convert = row[index].strip(), float if name in numeric_names else str
-                    try:
-                        value = None if text.casefold() in MISSING_TEXTS else convert(text)
-                    except ValueError:
-                        detail = f"{name!r} is not a number such as 1.5; for text, use --category"
-                        raise ValueError(f"line {reader.line_num}: {detail}") from None
-                    columns[name].append(value)
-    except (OSError, ValueError, csv.Error) as error:
-        raise ConfigurationError(f"{path}: {error}") from None
-    return columns
 
 
 def _print_report(report: StatisticsReport) -> None:

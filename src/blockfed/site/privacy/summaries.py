@@ -1,13 +1,15 @@
 """Summarizes a feature so that no small group of examples shows. See journal/data-check.md."""
 
 import itertools
+import math
 import numbers
+import unicodedata
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
+from numpy.typing import ArrayLike, NDArray
 
 from blockfed.errors import BlockfedError
 from blockfed.protocol.statistics import (
@@ -17,6 +19,7 @@ from blockfed.protocol.statistics import (
     FeatureSummary,
     Moments,
 )
+from blockfed.site.privacy.policy import SitePolicy
 
 MAX_DISCRETE_VALUE_COUNT = 10
 MAX_VARIANCE_SHARE = 0.9  # of one example; above it, the moments give that example's value
@@ -27,23 +30,36 @@ class StatisticsError(BlockfedError, ValueError):
 
 
 def summarize_feature(
-    name: str, values: NDArray[Any], edges: Sequence[float] | None, min_cell_count: int
+    values: NDArray[Any], edges: Sequence[float], policy: SitePolicy
 ) -> FeatureSummary:
-    """`values` is a result of `convert_values`, with at least `min_cell_count` elements."""
-    moments = None
+    """`values` and `edges` are converted, and `values` fills at least the smallest cell."""
+    minimum, moments = policy.get_min_cell_count(), None
     if values.dtype == object:
-        if edges is not None:
-            raise StatisticsError(f"feature {name!r} has bins, but its values are not numbers")
         cells = dict(sorted(Counter(values).items()))
     else:
         present_values = values[np.isfinite(values)]
-        cells = _count_bins(name, present_values, () if edges is None else edges)
+        cells = _count_bins(present_values, edges)
         cells[MISSING_CELL] = len(values) - len(present_values)
-        if _allows_moments(present_values, len(cells), min_cell_count):
+        if _allows_moments(present_values, len(cells), minimum):
             moments = Moments(mean=present_values.mean(), standard_deviation=present_values.std())
-    cells = suppress_cells(cells, min_cell_count)
+    # The pooled mean needs the count of the present values, so their cells conceal one another.
+    if minimum <= (missing_count := cells.get(MISSING_CELL, 0)) <= len(values) - minimum:
+        del cells[MISSING_CELL]
+        cells = suppress_cells(cells, minimum) | {MISSING_CELL: missing_count}
+    else:
+        cells = suppress_cells(cells, minimum)
     suppressed_count = len(values) - sum(cells.values())
-    return FeatureSummary(cells=cells, suppressed_count=suppressed_count, moments=moments)
+    if moments and (suppressed_count or policy.round_counts_to > 1):
+        moments = _round_moments(moments, len(present_values))
+    return FeatureSummary(
+        cells={label: round_count(count, policy) for label, count in cells.items()},
+        suppressed_count=round_count(suppressed_count, policy),
+        moments=moments,
+    )
+
+
+def round_count(count: int, policy: SitePolicy) -> int:
+    return count - count % policy.round_counts_to if count >= policy.get_min_cell_count() else 0
 
 
 def convert_values(name: str, values: Any) -> NDArray[Any]:
@@ -59,7 +75,8 @@ def convert_values(name: str, values: Any) -> NDArray[Any]:
         items = [None if _is_missing(item) else item for item in items]
         types = set(map(type, items)) - {type(None)}
     if types and all(issubclass(item_type, str | bool | np.bool_) for item_type in types):
-        return np.array([MISSING_CELL if item is None else str(item) for item in items], object)
+        labels = (MISSING_CELL if item is None else str(item) for item in items)
+        return np.array([unicodedata.normalize("NFC", label) for label in labels], object)
     if not all(issubclass(item_type, numbers.Real) for item_type in types):
         raise StatisticsError(
             f"feature {name!r} has values of the types {sorted(t.__name__ for t in types)}; give "
@@ -69,6 +86,27 @@ def convert_values(name: str, values: Any) -> NDArray[Any]:
     if (np.abs(result[np.isfinite(result)]) > MAX_MAGNITUDE).any():
         raise StatisticsError(f"feature {name!r} has a magnitude above {MAX_MAGNITUDE:g}")
     return result
+
+
+def convert_edges(
+    name: str, values: NDArray[Any], edges: Sequence[float] | None
+) -> tuple[float, ...]:
+    if edges is None:
+        return ()
+    if values.dtype == object:
+        raise StatisticsError(f"feature {name!r} has bins, but its values are not numbers")
+    edge_array = convert_values(f"bins of {name}", edges)
+    if edge_array.dtype == object or not (np.diff([-np.inf, *edge_array, np.inf]) > 0).all():
+        raise StatisticsError(f"bins[{name!r}] must be finite numbers in increasing order")
+    return tuple(edge_array.tolist())
+
+
+@np.errstate(over="ignore")
+def find_bins(values: NDArray[np.float64], edges: ArrayLike) -> NDArray[np.intp]:
+    """Return each present value's bin, which includes its lower edge at the values' precision."""
+    values = values[np.isfinite(values)]
+    dtype = np.float32 if np.array_equal(values, values.astype(np.float32)) else np.float64
+    return np.digitize(values, np.asarray(edges, dtype))
 
 
 def suppress_cells(cells: Mapping[str, int], min_cell_count: int) -> dict[str, int]:
@@ -90,14 +128,11 @@ def _is_missing(item: object) -> bool:
     return item is None or (isinstance(item, float | np.floating) and bool(np.isnan(item)))
 
 
-def _count_bins(name: str, values: NDArray[np.float64], edges: Sequence[float]) -> dict[str, int]:
-    """Each bin includes its lower edge. The first and the last are unbounded."""
-    edge_array = convert_values(f"bins of {name}", edges)
-    if edge_array.dtype == object or not (np.diff([-np.inf, *edge_array, np.inf]) > 0).all():
-        raise StatisticsError(f"bins[{name!r}] must be finite numbers in increasing order")
-    texts = ["", *(repr(edge).removesuffix(".0") for edge in edge_array.tolist()), ""]
+def _count_bins(values: NDArray[np.float64], edges: Sequence[float]) -> dict[str, int]:
+    """The first and the last bin are unbounded."""
+    texts = ["", *(repr(edge).removesuffix(".0") for edge in edges), ""]
     labels = [f"{lower}..{upper}" for lower, upper in itertools.pairwise(texts)]
-    counts = np.bincount(np.digitize(values, edge_array), minlength=len(labels))
+    counts = np.bincount(find_bins(values, edges), minlength=len(labels))
     return dict(zip(labels if len(edges) else [PRESENT_CELL], counts.tolist(), strict=True))
 
 
@@ -109,3 +144,13 @@ def _allows_moments(values: NDArray[np.float64], cell_count: int, min_cell_count
         return False
     squares = np.square(values - values.mean())
     return min_cell_count == 1 or bool(squares.max() <= MAX_VARIANCE_SHARE * squares.sum())
+
+
+def _round_moments(moments: Moments, value_count: int) -> Moments:
+    """Round to the power of two above the standard error.
+
+    Exact moments of whole numbers are fractions, whose denominator is the concealed `value_count`.
+    """
+    error = max(moments.standard_deviation / math.sqrt(value_count), abs(moments.mean) * 2**-40)
+    step = math.ldexp(1, math.frexp(error)[1])
+    return Moments(**{key: round(value / step) * step for key, value in moments})

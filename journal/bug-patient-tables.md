@@ -1,0 +1,19 @@
+# The reader of patient tables dropped rows, misread numbers and refused ordinary files
+
+**Found by** an independent test of the data check, by a model.
+
+**Symptom.** Rows of only empty cells were dropped, so 50 missing values of 100 were not reported. Between semicolons, `245.200` was read as 245.2.
+Decimal commas were refused, and so were Windows-1252, stray quotes and long text in columns that were not named. An accent crashed the output in an ASCII locale.
+
+**Cause.** The command had a second, simpler reader beside the roster's.
+
+**Fix.** Both use `storage/csv_tables.py`. It finds the header under each delimiter, and gives a number's value under each decimal separator.
+The rest of the column decides between two values, or else the error names the line. Undecodable bytes are an error only in a named column.
+A last value that is the sum of its column is refused as a row of totals.
+
+**What did not suffice.** Lenient quoting alone lets a stray quote swallow the following rows silently, so a row of several lines is parsed again strictly.
+
+**Cost.** A column in which every fraction has three decimals is refused, unless the delimiter is a comma. Empty rows that a spreadsheet leaves below the data
+count as missing values; a warning gives their number.
+
+**Test.** `tests/cli/test_patient_table.py`.

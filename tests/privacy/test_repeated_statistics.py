@@ -1,0 +1,117 @@
+"""Two reports of one feature do not reveal the few values in which they differ."""
+
+import numpy as np
+import pytest
+
+from blockfed.site.privacy.summary_history import HISTORY_FILE_NAME
+from blockfed.site.statistics import prepare_report
+from blockfed.storage.records import write_record
+
+MIN_CELL_COUNT = 11
+VALUES = list(range(10, 110))
+
+
+@pytest.fixture
+def report_values(tmp_path):
+    def report(values, edges=None):
+        prepared = prepare_report(tmp_path, {"xray": 100}, {"x": values}, edges and {"x": edges})
+        write_record(tmp_path / HISTORY_FILE_NAME, prepared.history)
+        return prepared.report.features.get("x")
+
+    return report
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_changing_fewer_values_than_the_smallest_cell_leaves_the_report_equal(report_values, seed):
+    generator = np.random.default_rng(seed)
+    domain = [["a", "b", "c"], [0, 1], generator.normal(100, 15, 500).tolist()][seed % 3]
+    domain += [None] * generator.integers(len(domain))
+    values = [domain[i] for i in generator.integers(len(domain), size=generator.integers(11, 200))]
+    edges = [90, 110] if seed % 3 == 2 else None
+    expected = report_values(values, edges)
+
+    for _ in range(generator.integers(1, MIN_CELL_COUNT)):
+        index, (removed_count, added_count) = (
+            generator.integers(len(values)),
+            generator.choice([(1, 1), (1, 0), (0, 1)]),
+        )
+        values[index : index + removed_count] = [
+            domain[generator.integers(len(domain))]
+        ] * added_count
+
+    assert report_values(values[::-1], edges) == expected
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pytest.param([*VALUES, 123.4, *[None] * 30], id="many_missing_values"),
+        pytest.param(np.array([*VALUES, 123], np.float32) + 0.0, id="float32"),
+    ],
+)
+def test_other_changes_conceal_no_single_value(report_values, values):
+    assert report_values(VALUES) == report_values(values)
+
+
+def test_return_to_earlier_values_reveals_no_single_value(report_values):
+    first = report_values(VALUES)
+    assert report_values([1000 * value for value in VALUES]).moments.mean == 59_500
+
+    assert report_values([*VALUES[1:], 123.4]) == first
+
+
+@pytest.mark.parametrize(
+    ("values", "expected_cells"),
+    [
+        ([*VALUES, *range(200, 211)], {"(present)": 111}),
+        ([*VALUES, *[None] * 11], {"(present)": 100, "(missing)": 11}),
+        ([*VALUES[11:], *[None] * 11], {"(present)": 89, "(missing)": 11}),
+    ],
+)
+def test_enough_changes_give_a_new_summary(report_values, values, expected_cells):
+    report_values(VALUES)
+
+    assert report_values(values).cells == expected_cells
+
+
+def test_new_edge_needs_no_or_enough_examples_to_each_earlier_edge(report_values):
+    assert report_values(VALUES, [60]).cells == {"..60": 50, "60..": 50}
+    assert report_values(VALUES, [59.5]).cells == {"..59.5": 50, "59.5..": 50}
+    last = report_values(VALUES, [80])
+    assert last.cells == {"..80": 70, "80..": 30}
+
+    assert report_values(VALUES, [61]) == last
+    assert report_values([*VALUES[1:], 200], [40]) == last
+
+
+def test_feature_is_omitted_under_new_limits_after_a_small_change(report_values, tmp_path):
+    report_values(VALUES)
+    (tmp_path / "policy.toml").write_text("round_counts_to = 7")
+
+    assert report_values([*VALUES[1:], 200]) is None
+    assert report_values(VALUES).cells == {"(present)": 98}
+
+
+def test_summary_of_release_040_is_kept_until_enough_values_change(report_values, tmp_path):
+    (tmp_path / "statistics.json").write_text(
+        '{"features": {"x": {"example_count": 100, "policy_limits": [11, 1], "summary": '
+        '{"cells": {"(present)": 100}, "moments": {"mean": 59, "standard_deviation": 29}}}}}'
+    )
+
+    assert report_values(VALUES).moments.mean == 59
+    assert report_values([1000 * value for value in VALUES]).moments.mean == 59_500
+
+
+@pytest.mark.parametrize(
+    ("missing_count", "policy"), [(1, ""), (3, ""), (7, ""), (0, "round_counts_to = 10")]
+)
+def test_moments_do_not_determine_a_concealed_count(report_values, tmp_path, missing_count, policy):
+    (tmp_path / "policy.toml").write_text(f"min_cell_count = 11\n{policy}")
+    ages = np.random.default_rng(0).integers(20, 90, 1237 - missing_count)
+
+    mean, deviation = dict(report_values([*ages, *[None] * missing_count]).moments).values()
+
+    for count in range(1227, 1240):  # each has a sum of whole numbers that is as near as the true
+        assert abs(round(count * mean) / count - mean) <= abs(ages.mean() - mean)
+    assert (mean, deviation) == pytest.approx((ages.mean(), ages.std()), abs=deviation / 35)
+    assert mean != ages.mean()
