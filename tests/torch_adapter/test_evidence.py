@@ -154,7 +154,7 @@ def test_compiled_zero_input_raises_until_the_block_has_trained_on_data(declare_
 
     assert error.value.blocks == ["xray"]
     assert declare_blocks(model, lambda: forward(generate_batch())) == set(model)
-    assert declare_blocks(model, lambda: forward(torch.zeros(16, 8))) == set(model)
+    assert declare_blocks(model, lambda: forward(torch.zeros(16, 8))) == {"head"}
 
 
 class SideInputModel(nn.ModuleDict):

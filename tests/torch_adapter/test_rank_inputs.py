@@ -14,7 +14,6 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import (
-    AmbiguousTrainingError,
     join_continuously,
     join_federation,
     write_initial_model,
@@ -58,8 +57,8 @@ def run_rank(rank, directory, site_directories):
     with contextlib.closing(join_federation(model, site_directories[0], timeout=TIMEOUT)) as loop:
         training_round = next(loop)
         take_steps(model, has_slides=False)
-        with pytest.raises(AmbiguousTrainingError, match="slide_encoder"):
-            training_round.submit(COUNTS)
+        training_round.submit({"slide": 100})
+        assert not training_round.declared_counts
         take_steps(model, has_slides=rank == 1)
         training_round.submit(COUNTS)
 

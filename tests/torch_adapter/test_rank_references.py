@@ -3,13 +3,15 @@
 import gc
 import logging
 import weakref
+from unittest.mock import Mock
 
 import pytest
 import torch._dynamo  # noqa: F401  # its first import keeps the frames of its callers
 from torch import nn
 
 from blockfed.torch import join_federation
-from blockfed.torch.parallel.ranks import RankGroup
+from blockfed.torch.declarations.declaration import RecordScope
+from blockfed.torch.parallel.rank_records import RankRecorder
 from tests.support import wait_until
 from tests.torch_adapter.step_model import (
     COUNTS,
@@ -25,13 +27,12 @@ from tests.torch_adapter.test_continuous import join_site
 def test_rank_that_observes_inputs_has_no_reference_cycle(request):
     request.addfinalizer(gc.enable)
     gc.disable()
-    ranks = RankGroup(nn.Linear(2, 2))
-    ranks.is_owner = False
-    ranks.observe_inputs({"weight": "trunk"}, lambda: None)
-    ranks.close()
-    reference = weakref.ref(ranks)
+    recorder = RankRecorder(nn.Linear(2, 2), Mock(), is_owner=False, is_sharded=True)
+    recorder.start_record(RecordScope(1, {"weight": "trunk"}, {"trunk"}))
+    recorder.close()
+    reference = weakref.ref(recorder)
 
-    del ranks
+    del recorder
 
     assert reference() is None
 

@@ -15,7 +15,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
-from blockfed.torch import AmbiguousTrainingError, join_federation, write_initial_model
+from blockfed.torch import join_federation, write_initial_model
 from blockfed.torch.parallel import exit_barrier
 from tests.torch_adapter.models import SHARED_BLOCKS, MultimodalModel, make_inputs, train_model
 from tests.torch_adapter.test_federation import (
@@ -69,11 +69,8 @@ def run_rank(rank, directory, site_directory):
     states["final"] = gather_state(model)
 
     model = make_sharded_model()
-    for training_round in join_federation(model, site_directory, timeout=TIMEOUT):
+    for _ in join_federation(model, site_directory, timeout=TIMEOUT):
         states["restarted"] = gather_state(model)
-        train_model(model, {**make_inputs(), "xray": torch.full((16, 4), -2.1)})
-        with pytest.raises(AmbiguousTrainingError, match="no data on this rank"):
-            training_round.submit(COUNTS)
         train_model(model)
         states["interrupted"] = gather_state(model)
         break

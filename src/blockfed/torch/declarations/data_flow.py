@@ -18,6 +18,7 @@ class DataFlow:
     def __init__(self) -> None:
         self.owners: Mapping[int, str | None] = {}  # the block of each of the model's tensors
         self.entry_weight_ids: set[int] = set()
+        self.first_weight_ids: set[int] = set()  # those that follow no other block
         self._sources: WeakKeyDictionary[fx.Node, set[object]] = WeakKeyDictionary()
 
     def record_graph(self, graph: fx.Graph) -> None:
@@ -30,6 +31,8 @@ class DataFlow:
                 block = self.owners.get(id(weight))
                 if block and INPUT in sources and sources.isdisjoint({block, UNKNOWN}):
                     self.entry_weight_ids.add(id(weight))
+                    if sources <= {INPUT, None}:
+                        self.first_weight_ids.add(id(weight))
 
     def _find_sources(self, node: fx.Node) -> set[object]:
         if node not in self._sources:

@@ -5,19 +5,21 @@ excluded only on direct evidence that no example trained it. Indirect evidence r
 """
 
 import logging
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
+
+from torch import Tensor
 
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
-from blockfed.site.updates.block_changes import BlockChange
+from blockfed.site.updates.block_changes import BlockChange, Gradient
 from blockfed.torch.declarations.evidence import (
     MIN_STEPS_WITHOUT_GRADIENT,
     ReferenceReader,
     RoundEvidence,
 )
 from blockfed.torch.declarations.gradients import GradientLog
-from blockfed.torch.declarations.inputs import BlockCalls, InputLog
+from blockfed.torch.declarations.inputs import CallSummary, InputLog
 from blockfed.torch.module.binding import ModelBinding
 
 logger = logging.getLogger(__name__)
@@ -45,6 +47,20 @@ class BlockSelection(NamedTuple):
     buffer_only_blocks: tuple[str, ...]  # declared, although their parameters did not train
 
 
+class RecordScope(NamedTuple):
+    """What another rank needs to observe its calls as the owner does."""
+
+    number: int  # of the calls of `start_round` so far
+    blocks_by_path: dict[str, str]
+    observed_blocks: set[str]
+
+
+class RankRecord(NamedTuple):
+    number: int  # of its `RecordScope`
+    inputs: CallSummary | None  # None on the owner
+    shard_gradients: dict[str, Gradient]  # by path
+
+
 class BlockSelector:
     """Selects the blocks that trained, once for each update of one module."""
 
@@ -54,16 +70,27 @@ class BlockSelector:
         self._decaying_blocks: set[str] = set()
         self._confirmed_blocks: set[str] = set()  # trained without ambiguity in an earlier round
         self._reads_compiled_arguments = True  # until every changing block is confirmed
+        self.scope = RecordScope(0, {}, set())
+        self._tensors: dict[str, Tensor] = {}  # by path
 
     def start_round(self, binding: ModelBinding) -> None:
         """Call this when the module equals the reference of the next `select_blocks`."""
         self._gradient_log.start_round(binding.model)
         self._input_log.start_round(binding)
         self._input_log.reads_compiled_arguments = self._reads_compiled_arguments
+        model, owners = binding.model, self._input_log.data_flow.owners
+        self._tensors = dict((*model.named_parameters(), *model.named_buffers()))
+        blocks = {path: block for path, x in self._tensors.items() if (block := owners.get(id(x)))}
+        self.scope = RecordScope(self.scope.number + 1, blocks, set(binding.permitted_blocks))
 
-    def merge_inputs(self, inputs: Mapping[str, BlockCalls]) -> None:
-        """Add what another rank has read."""
-        self._input_log.merge_inputs(inputs)
+    def merge_records(self, records: Sequence[RankRecord | None]) -> None:
+        """`records` has an entry for each rank, the owner's first. None is an unknown rank."""
+        records = [x if x and x.number == self.scope.number else None for x in records]
+        self._input_log.merge_summaries([record and record.inputs for record in records[1:]])
+        shards = [record.shard_gradients if record else {} for record in records]
+        for path in self._tensors.keys() & shards[0].keys():
+            gradients = [shard.get(path, Gradient.UNKNOWN) for shard in shards]
+            self._gradient_log.merge_shards(self._tensors[path], gradients)
 
     def close(self) -> None:
         """Remove the global forward hooks, which otherwise last until garbage collection."""
@@ -97,6 +124,8 @@ class BlockSelector:
                 logger.info("block %s is not declared: its values did not change", block)
                 continue
             reason = None if is_explicit else evidence.find_exclusion(block)
+            if block in self._confirmed_blocks and not (is_explicit or reason):
+                reason = evidence.find_unobserved_zeros(block)
             if reason or change is BlockChange.DECAY:
                 decaying_blocks.add(block)
                 logger.warning(
@@ -109,7 +138,8 @@ class BlockSelector:
             if change is BlockChange.BUFFERS:
                 logger.info("block %s is declared with its buffers only", block)
                 buffer_only_blocks.append(block)
-        # Once a block has trained on data, a round without any does not contradict its count.
+        # Once a block has trained on data, a round without any does not contradict its count,
+        # so `find_unobserved_zeros` has excluded it instead.
         new_blocks = counts.keys() - explicit_blocks - self._confirmed_blocks
         if reasons := {key: text for key in new_blocks if (text := evidence.find_ambiguity(key))}:
             raise AmbiguousTrainingError(reasons)

@@ -3,6 +3,7 @@
 import copy
 from collections.abc import Callable, Collection
 from functools import cached_property
+from typing import cast
 
 import torch
 from torch import Tensor, nn
@@ -64,19 +65,31 @@ class RoundEvidence:
     def find_exclusion(self, block: str) -> str | None:
         """Return the observation that shows that no example trained `block`, if there is one."""
         calls = self._input_log.blocks[block]
-        if self._input_log.has_other_ranks:
+        if self._input_log.has_unknown_ranks:
             return None
         has_zero_gradient = calls.has_zero_gradient and not calls.has_gradient
         if has_zero_gradient and self._is_recorded(block) and not self._is_edited(block):
             return "the gradient of its output was zero"
         return self._select_evidence(block)._find_fixed_input(block)
 
+    def find_unobserved_zeros(self, block: str) -> str | None:
+        """Decide by the gradients, which cover the calls of compiled code and of unknown ranks."""
+        log = self._input_log
+        if log.has_unknown_ranks and (reason := self._find_local_placeholder(block)):
+            return reason
+        modality_blocks = map(self._list_modality_blocks, self._modalities[block])
+        for blocks in (*modality_blocks, [block]) if self._modalities[block] else ():
+            is_observed = any(log.blocks[name].modules for name in blocks)
+            if not is_observed and (name := self._find_entry_without_gradient(blocks)):
+                return f"{name!r}, which reads its input, had no gradient"
+        return None
+
     def find_ambiguity(self, block: str) -> str | None:
         """Return an indirect sign that `block` got a placeholder for one of its modalities."""
         calls = self._input_log.blocks[block]
         if not self._modalities[block]:
             return None
-        if (reason := self._find_fixed_input(block)) and not self._has_remote_data(block):
+        if reason := self._find_local_placeholder(block):
             return f"had no data on this rank: {reason}"
         if source := self._select_evidence(block)._find_noise_source(block):
             return f"may have read only the output of {source!r} for a fixed input"
@@ -135,14 +148,42 @@ class RoundEvidence:
         records = self._replay._input_log.blocks.values()
         return self if any(calls.has_own_fixed_input for calls in records) else self._replay
 
+    def _find_local_placeholder(self, block: str) -> str | None:
+        reason = self._find_fixed_input(block)
+        return None if not reason or self._has_remote_data(block) else reason
+
+    def _list_layer_weights(self, blocks: Collection[str]) -> list[tuple[str, nn.Module]]:
+        """Return the name of each matrix `weight` in `blocks` with its layer, in module order."""
+        names = {id(tensor): name for name, tensor in self._binding.get_tensors(blocks).items()}
+        modules = self._binding.model.modules()
+        pairs = ((dict(module._parameters.items()).get("weight"), module) for module in modules)
+        return [(names[id(x)], m) for x, m in pairs if id(x) in names and cast(Tensor, x).dim() > 1]
+
+    def _list_entry_weights(self, block: str) -> list[str]:
+        """Return those of the layers through which inputs enter `block`, or else of its first."""
+        layers, ids = self._list_layer_weights([block]), self._input_log.data_flow.entry_weight_ids
+        names = [name for name, layer in layers if not isinstance(layer, nn.Embedding)]
+        return [name for name in names if id(self._binding.tensors[name]) in ids] or names[:1]
+
+    def _find_entry_without_gradient(self, blocks: Collection[str]) -> str | None:
+        """Return one only if no table or other first layer of `blocks` may have read data."""
+        log, tensors = self._gradient_log, self._binding.tensors
+        first_ids, zero_names = self._input_log.data_flow.first_weight_ids, set()
+        for name, layer in self._list_layer_weights(blocks):
+            if isinstance(layer, nn.Embedding | nn.EmbeddingBag):
+                return None
+            if log.get_gradient(tensors[name]) is Gradient.ZERO:
+                zero_names.add(name)
+            elif id(tensors[name]) in first_ids:
+                return None
+        if zero_names and log.step_count >= MIN_STEPS_WITHOUT_GRADIENT:
+            for names in map(self._list_entry_weights, blocks):
+                if names and zero_names.issuperset(names):
+                    return names[0]
+        return None
+
     def _find_weight_with_fixed_input(self, block: str) -> str | None:
-        """Decide by the layers through which inputs enter `block`, or else by its first layer."""
-        names = {id(tensor): name for name, tensor in self._binding.block_tensors[block].items()}
-        modules = (x for x in self._binding.model.modules() if not isinstance(x, nn.Embedding))
-        weights = (dict(module._parameters.items()).get("weight") for module in modules)
-        ids = [id(x) for x in weights if x is not None and x.dim() > 1 and id(x) in names]
-        entry_ids = [key for key in ids if key in self._input_log.data_flow.entry_weight_ids]
-        entry_names = [names[key] for key in entry_ids or ids[:1]]
+        entry_names = self._list_entry_weights(block)
         entry_names = [x for x in entry_names if self.classifier.has_trained([x])] or entry_names
         tensors = self._binding.tensors
         is_fixed = all(_has_fixed_input(self._read_reference(x), tensors[x]) for x in entry_names)

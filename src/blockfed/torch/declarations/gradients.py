@@ -4,6 +4,8 @@ The first Adam step of a few parameters can equal that of weight decay alone, an
 earlier round resembles training.
 """
 
+from collections.abc import Collection
+
 import torch
 from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
@@ -15,7 +17,11 @@ from blockfed.torch.optim.steps import (
     observe_steps,
     observer_lock,
 )
-from blockfed.torch.tensors.arrays import compute_checksum, copy_to_host
+from blockfed.torch.tensors.arrays import compute_checksum, copy_to_host, get_local_values
+from blockfed.torch.tensors.naming import is_sharded_tensor
+
+# A sharded parameter has the first of these that any of its shards has.
+SHARD_PRECEDENCE = (Gradient.NONZERO, Gradient.UNKNOWN, Gradient.ZERO_IN_PART, Gradient.ZERO)
 
 
 class GradientLog:
@@ -25,6 +31,7 @@ class GradientLog:
         self._parameters: dict[int, Tensor] = {}  # by ID, like the others
         self._flags: dict[int, Tensor | bool] = {}  # a tensor until it is read from its device
         self._checksums: dict[int, Tensor] = {}  # after the last step, until a nonzero gradient
+        self._shard_gradients: dict[int, Gradient] = {}  # of the host copies of sharded ones
         self.step_count = 0
         self._has_seen_capture = False
         observe_steps(self)
@@ -33,15 +40,22 @@ class GradientLog:
         with observer_lock:
             self._parameters = {id(parameter): parameter for parameter in model.parameters()}
             self._flags, self._checksums, self.step_count = {}, {}, 0
+            self._shard_gradients = {}
+
+    def merge_shards(self, parameter: Tensor, gradients: Collection[Gradient]) -> None:
+        self._shard_gradients[id(parameter)] = min(gradients, key=SHARD_PRECEDENCE.index)
 
     def get_gradient(self, parameter: Tensor) -> Gradient:
         """A gradient is nonzero only if it is also finite."""
+        if gradient := self._shard_gradients.get(id(parameter)):
+            return gradient
         if flag := self._flags.get(id(parameter)):
             return Gradient.NONZERO
         if flag is None or self._has_seen_capture:
             return Gradient.UNKNOWN
-        is_intact = int(compute_checksum(parameter)) == int(self._checksums[id(parameter)])
-        return Gradient.ZERO if is_intact and parameter.isfinite().all() else Gradient.ZERO_IN_PART
+        values = get_local_values(parameter)
+        is_intact = int(compute_checksum(values)) == int(self._checksums[id(parameter)])
+        return Gradient.ZERO if is_intact and values.isfinite().all() else Gradient.ZERO_IN_PART
 
     def record_step(self, optimizer: Optimizer) -> None:
         if is_capturing_graph():
@@ -51,14 +65,16 @@ class GradientLog:
         flags = {}
         for parameter in list_parameters(optimizer):
             flag = self._flags.get(key := id(parameter), False)
-            if flag is not True and key in self._parameters and type(parameter.grad) is Tensor:
-                flags[key] = is_nonzero(parameter.grad) | flag
+            if flag is True or key not in self._parameters or (gradient := parameter.grad) is None:
+                continue
+            if type(gradient) is Tensor or is_sharded_tensor(gradient):
+                flags[key] = is_nonzero(get_local_values(gradient)) | flag
         self._flags |= flags
         # Reading the flags blocks on their device, so only steps 1, 2, 4, 8 and so on do.
         if self.step_count.bit_count() == 1:
             self._flags |= zip(flags, map(bool, copy_to_host([*flags.values()])), strict=True)
         for key in (key for key in flags if self._flags[key] is not True):
-            self._checksums[key] = compute_checksum(self._parameters[key])
+            self._checksums[key] = compute_checksum(get_local_values(self._parameters[key]))
 
 
 def is_nonzero(gradient: Tensor) -> Tensor:

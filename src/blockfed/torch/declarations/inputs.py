@@ -1,19 +1,20 @@
 """Records what entered each block in its eager calls, and whether the loss depended on them.
 
-A call that is compiled, scripted, replayed from a CUDA graph or made by another rank is not
-recorded. The record therefore shows that a block had no data only if `is_complete`, and if
-there are no other ranks.
+A call that is compiled, scripted or replayed from a CUDA graph is not recorded. The record
+therefore shows that a block had no data only if `is_complete`, and unless `has_unknown_ranks`.
 """
 
 import copy
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 from enum import IntEnum
-from typing import Any
+from functools import partial
+from typing import Any, NamedTuple
 
 import torch
+import xxhash
 from torch import Tensor, distributed, fx, nn
 from torch.nn.modules.conv import _ConvNd
 from torch.optim import Optimizer
@@ -35,8 +36,18 @@ from blockfed.torch.declarations.gradients import is_nonzero
 from blockfed.torch.declarations.script_flow import ScriptCalls, has_script_forward
 from blockfed.torch.module.binding import ModelBinding
 from blockfed.torch.optim.steps import is_capturing_graph, observe_steps
+from blockfed.torch.tensors.arrays import convert_to_array
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
+# The fields of `BlockCalls` that are true for a job if they are for any of its ranks.
+MERGED_FLAGS = (
+    "has_data",
+    "adds_noise",
+    "has_zero_gradient",
+    "has_gradient",
+    "has_own_fixed_input",
+    "is_called_after_step",
+)
 
 
 class InputKind(IntEnum):
@@ -64,6 +75,8 @@ class BlockCalls:
     has_own_fixed_input: bool = False  # that no earlier call received or returned
     is_called_after_step: bool = False
     active_module: nn.Module | None = None
+    on_change: Callable[[], object] | None = None  # of the result of `list_observations`
+    _reported: object = None
 
     @property
     def has_read_data(self) -> bool:
@@ -79,16 +92,36 @@ class BlockCalls:
             is_unknown = is_capturing_graph() or not is_readable(gradient)
             self.has_gradient = is_unknown or bool(is_nonzero(gradient))
             self.has_zero_gradient |= not (self.has_gradient or gradient.any())
+            self.report_change()
+
+    def list_observations(self) -> tuple[frozenset[InputKind], list[str]]:
+        """Return the kinds of the inputs, and those of `MERGED_FLAGS` that are true."""
+        return frozenset(self.input_kinds), [name for name in MERGED_FLAGS if getattr(self, name)]
+
+    def report_change(self) -> None:
+        if self.on_change and (observations := self.list_observations()) != self._reported:
+            self._reported = observations
+            self.on_change()
+
+
+class CallSummary(NamedTuple):
+    """One rank's `InputLog`, for the owner's. A module has its index in the model."""
+
+    observations: dict[str, tuple[frozenset[InputKind], list[str]]]  # by block, like the next
+    module_indexes: dict[str, list[int]]
+    example_digests: dict[tuple[int, int], int]  # of the fixed inputs, by module and argument
+    has_unrecorded_calls: bool
 
 
 class InputLog:
     """A block's inputs and output gradients are read until they show data, normally in one step."""
 
-    def __init__(self, on_new_input: Callable[[], object] = lambda: None) -> None:
-        """`on_new_input` runs in each forward pass that changes the result of `list_inputs`."""
-        self._on_new_input = on_new_input
+    def __init__(self, on_change: Callable[[], object] | None = None) -> None:
+        """`on_change` runs in each pass or step that adds evidence to `summarize_calls`."""
+        self._on_change = on_change
         self.blocks: dict[str, BlockCalls] = defaultdict(BlockCalls)
         self.has_compiled_calls = self.has_other_ranks = False
+        self.has_unknown_ranks = False  # whose calls `merge_summaries` has not added
         self.reads_compiled_arguments = True  # which synchronizes their device in each call
         self.data_flow = DataFlow()
         self.script_calls: dict[int, ScriptCalls] = {}  # by key
@@ -142,7 +175,8 @@ class InputLog:
         self, model: nn.Module, owners: Mapping[int, str], block_names: Collection[str]
     ) -> None:
         """Start a new record. `owners` has the block of each tensor, by ID."""
-        self.blocks, self._module_calls, self._first_examples = defaultdict(BlockCalls), {}, {}
+        self.blocks = defaultdict(partial(BlockCalls, on_change=self._on_change))
+        self._module_calls, self._first_examples = {}, {}
         self._modules = {_get_key(module): module for module in model.modules()}
         self._index_modules(model, owners)
         self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
@@ -151,10 +185,12 @@ class InputLog:
         is_distributed = distributed.is_available() and distributed.is_initialized()
         self._has_unrecorded_step, self._compiled_calls = False, {}
         self.has_other_ranks = is_distributed and distributed.get_world_size() > 1
+        self.has_unknown_ranks = self.has_other_ranks
         tensors = (*model.parameters(), *model.buffers())
         trainable_blocks = {owners.get(id(tensor)) for tensor in tensors if tensor.requires_grad}
         self._observed_blocks = {x: x in trainable_blocks for x in self.blocks.keys() & block_names}
         self._remove_hooks = self._remove_hooks or observe_calls(self)
+        self._report_change()
 
     def replay_compiled_calls(self, binding: ModelBinding) -> "InputLog":
         """Repeat the kept calls of compiled modules eagerly, and return their log as one step."""
@@ -178,21 +214,34 @@ class InputLog:
         self.has_compiled_calls = True
         self.data_flow.record_graph(graph)
 
-    def list_inputs(self) -> dict[str, BlockCalls]:
-        """Return what entered each block, for `merge_inputs` on another rank."""
-        return {
-            name: BlockCalls(
-                input_kinds=x.input_kinds, has_data=x.has_data, adds_noise=x.adds_noise
-            )
-            for name, x in self.blocks.items()
-        }
+    def summarize_calls(self) -> CallSummary:
+        indexes = {key: index for index, key in enumerate(self._modules)}
+        return CallSummary(
+            {name: calls.list_observations() for name, calls in self.blocks.items()},
+            {name: [indexes[key] for key in calls.modules] for name, calls in self.blocks.items()},
+            {
+                (indexes[key], index): xxhash.xxh3_64_intdigest(convert_to_array(x).tobytes())
+                for (key, index), x in self._first_examples.items()
+            },
+            self._has_unrecorded_step or self._has_seen_capture,
+        )
 
-    def merge_inputs(self, inputs: Mapping[str, BlockCalls]) -> None:
-        for name in inputs.keys() & self.blocks.keys():
-            calls, other = self.blocks[name], inputs[name]
-            calls.input_kinds |= other.input_kinds
-            calls.has_data |= other.has_data
-            calls.adds_noise |= other.adds_noise
+    def merge_summaries(self, summaries: Sequence[CallSummary | None]) -> None:
+        """Add the calls of every other rank, as if this one had made them. None is unknown."""
+        self.has_unknown_ranks = None in summaries
+        keys, digests = list(self._modules), self.summarize_calls().example_digests
+        for summary in filter(None, summaries):
+            self._has_unrecorded_step |= summary.has_unrecorded_calls
+            for name, (kinds, flags) in summary.observations.items():
+                calls = self.blocks[name]
+                calls.input_kinds |= kinds
+                vars(calls).update(dict.fromkeys(flags, True))
+                module_keys = (keys[index] for index in summary.module_indexes[name])
+                calls.modules |= {key: self._modules[key] for key in module_keys}
+            for argument, digest in summary.example_digests.items():
+                is_fixed = digests.setdefault(argument, digest) == digest
+                if not is_fixed and (entry_calls := self._module_calls[keys[argument[0]]]):
+                    entry_calls.input_kinds.add(InputKind.DATA)
 
     def close(self) -> None:
         if self._remove_hooks:
@@ -204,7 +253,9 @@ class InputLog:
         if threading.get_ident() == self._thread_id and self._remove_hooks:
             self._step_count += 1
             if self._stepped_ids is None or id(optimizer) in self._stepped_ids:
-                self._has_unrecorded_step = True
+                was_recorded, self._has_unrecorded_step = not self._has_unrecorded_step, True
+                if was_recorded:
+                    self._report_change()
             else:
                 self._stepped_ids.add(id(optimizer))
             # Global hooks slow every call. In compiled code, new ones could force a recompilation.
@@ -225,8 +276,19 @@ class InputLog:
             self._record_compiled_call(key, args, kwargs)
         elif key in self._modules and has_script_forward(module):
             self._record_script_call(key, args, kwargs)
-        if calls is None:
-            return
+        if calls is not None:
+            self._record_call(calls, module, args, kwargs, output)
+            if not self._has_seen_capture:
+                calls.report_change()
+
+    def _report_change(self) -> None:
+        if self._on_change and not is_capturing_graph():
+            self._on_change()
+
+    def _record_call(
+        self, calls: BlockCalls, module: nn.Module, args: Any, kwargs: Any, output: Any
+    ) -> None:
+        key = _get_key(module)
         if is_outermost := calls.active_module is module:
             calls.active_module, calls.modules[key] = None, self._modules[key]
             calls.is_called_after_step = self._step_count > 0
@@ -246,7 +308,6 @@ class InputLog:
             if not calls.has_gradient and value.grad_fn is not None:
                 value.register_hook(calls.record_gradient)
         inputs = list(flatten_values([args, kwargs]))
-        previous = len(calls.input_kinds), calls.has_data, calls.adds_noise
         if is_input_read:
             self._record_input(calls, key, inputs, outputs)
         if self.has_other_ranks and _is_entry_layer(module, args) and not args[0].any():
@@ -255,8 +316,6 @@ class InputLog:
         may_have_data = InputKind.DATA in calls.input_kinds or not calls.input_kinds
         if may_have_data and module._parameters and not (module._modules or calls.has_data):
             calls.has_data = any(map(is_data, inputs))
-        if previous != (len(calls.input_kinds), calls.has_data, calls.adds_noise):
-            self._on_new_input()
 
     def _record_compiled_call(self, key: int, args: Any, kwargs: Any) -> None:
         """Keep a batch for `replay_compiled_calls`, but no activation, which holds its graph."""

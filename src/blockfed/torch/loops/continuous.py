@@ -197,6 +197,7 @@ class ContinuousSite:
         if action is not None:
             with self._runner.modes.enter_load_modes(self._ranks):
                 self._run_action(action, step_seconds)
+            self._ranks.start_records()
             self._runner.record_boundary()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self.paused_seconds += self._step_started_at - started_at
@@ -296,6 +297,7 @@ class ContinuousSite:
         resources.enter_context(mask_steps(self._model, blocks, lambda: runner.limited_blocks))
         if not self.is_finished:
             self._ranks.run_on_owner(lambda: runner.progress.await_resumed_updates())
+        self._ranks.start_records()
         self._step_started_at, self._is_ready = time.monotonic(), True
         self._is_running = True
         observe_step_starts(termination)

@@ -203,6 +203,7 @@ class TrainingRound:
         if runner.ranks.is_owner:
             self._timer, self._info = runner.progress.timer, runner.progress.info
             runner.progress.session.selector.start_round(runner.progress.session.binding)
+        runner.ranks.start_records()
         self._training_started_at = time.monotonic()
 
     @property

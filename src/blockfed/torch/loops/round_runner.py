@@ -87,14 +87,12 @@ class RoundRunner(Generic[Progress]):
             resources.callback(delattr, self, "progress")  # frees the host copies
             resources.callback(self.progress.save_at_exit)
 
-        def describe_module() -> tuple[list[str], list[str], dict[str, str]]:
+        def describe_module() -> tuple[list[str], list[str]]:
             binding = self.progress.session.binding
-            frozen_paths, private_paths = find_frozen_layers(binding), find_private_paths(binding)
-            blocks = find_parameter_blocks(binding, with_frozen_base=True)  # it reads the inputs
-            return frozen_paths, private_paths, blocks
+            return find_frozen_layers(binding), find_private_paths(binding)
 
         ranks.wait_on_owner(open_session)
-        frozen_paths, self.boundary.private_paths, blocks = ranks.run_on_owner(describe_module)
+        frozen_paths, self.boundary.private_paths = ranks.run_on_owner(describe_module)
         self.boundary.frozen_paths = ranks.run_on_owner(
             lambda: find_frozen_base_paths(self.progress.session.binding)
         )
@@ -105,7 +103,7 @@ class RoundRunner(Generic[Progress]):
         resources.callback(self.constants.log_changes_at_exit)
         self._private_saver = PrivateSaver(session, ranks)
         resources.callback(delattr, self, "_private_saver")
-        ranks.observe_inputs(blocks, lambda: self.progress.session.selector)
+        ranks.observe_inputs(lambda: self.progress.session.selector)
 
     def start_round(self) -> None:
         """Call it once the owner has planned the merge of a new version."""

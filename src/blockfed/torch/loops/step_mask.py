@@ -32,11 +32,10 @@ _removed_gradients: weakref.WeakKeyDictionary[Optimizer, list[tuple[Tensor, Tens
 )
 
 
-def find_parameter_blocks(binding: ModelBinding, with_frozen_base: bool = False) -> dict[str, str]:
+def find_parameter_blocks(binding: ModelBinding) -> dict[str, str]:
     """Return the block of each shared parameter, by its path in the module."""
     tensors = binding.schema.tensors
-    values = binding.shared_tensors | (binding.frozen_tensors if with_frozen_base else {})
-    blocks = {id(value): tensors[name].block for name, value in values.items()}
+    blocks = {id(value): tensors[name].block for name, value in binding.shared_tensors.items()}
     parameters = binding.model.named_parameters()
     return {path: blocks[id(value)] for path, value in parameters if id(value) in blocks}
 

@@ -3,7 +3,7 @@
 import copy
 import logging
 import sys
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from typing import Any
 
 import torch
@@ -70,9 +70,12 @@ class HostCopy:
             _copy_structure(self._model, self.module, copies)
 
     def gather_after_interruption(
-        self, match: BoundaryMatch, has_failed: bool, step_count: int
+        self, match: BoundaryMatch, has_failed: bool, step_count: int, gather: Callable[[], None]
     ) -> BoundaryMatch:
-        """Return which tensors of `module` now have the shards of one boundary, from every rank."""
+        """Return which tensors of `module` now have the shards of one boundary, from every rank.
+
+        `gather` runs once all ranks have left the loop, and must call `gather_tensors`.
+        """
         if sys.is_finalizing() or not distributed.is_initialized():
             return NO_MATCH
         try:
@@ -82,7 +85,7 @@ class HostCopy:
             names = frozenset(group.group_name for group in groups)
             report = ExitReport(match, self.boundary_count, step_count, has_failed, names)
             match = self.exit_barrier.wait_for_ranks(report)
-            self.gather_tensors()
+            gather()
         except RuntimeError as error:
             logger.error("the shards' training since their last gather was not saved: %s", error)
             return NO_MATCH

@@ -3,10 +3,9 @@
 import contextlib
 import pickle
 import secrets
-import weakref
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection
 from concurrent.futures import wait
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import torch
 from torch import distributed, nn
@@ -17,25 +16,22 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.site.updates.tensor_names import match_names
 from blockfed.torch.declarations.declaration import BlockSelector
-from blockfed.torch.declarations.inputs import InputLog
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.optim.weight_copies import TensorWriter
 from blockfed.torch.parallel.exit_barrier import FULL_MATCH, BoundaryMatch
 from blockfed.torch.parallel.group_pool import (
     GROUP_TIMEOUT,
     acquire_group,
-    get_store,
     record_failure,
     release_group,
 )
 from blockfed.torch.parallel.host_copy import HostCopy
+from blockfed.torch.parallel.rank_records import RankRecorder, RecordStore
 from blockfed.torch.tensors.naming import get_state_tensors, is_sharded_module
 from blockfed.torch.tensors.quantized import is_float8_tensor
 
 HEARTBEAT_SECONDS = 0.1
 LAST_WAIT_SECONDS = 60
-# The store's process may have exited, or the program may have destroyed the group.
-STORE_ERRORS = (KeyError, RuntimeError, ValueError)
 
 Result = TypeVar("Result")
 
@@ -60,8 +56,7 @@ class RankGroup:
         self.skipped_names: set[str] = set()  # constants that `broadcast_state` omits
         self._model, self._has_long_waits = model, has_long_waits
         self._selector: BlockSelector | None = None  # on the owner
-        self._input_log: InputLog | None = None  # on the other ranks; since the start of the loop
-        self._input_key_prefix = ""  # in the store; random, because `torchrun` keeps that
+        self._recorder: RankRecorder | None = None
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
         if self.host_copy:
@@ -71,25 +66,24 @@ class RankGroup:
             timeout = GROUP_TIMEOUT if has_long_waits else None
             self._control_group = acquire_group(timeout, self._ranks)
 
-    def observe_inputs(
-        self, blocks_by_path: Mapping[str, str], get_selector: Callable[[], BlockSelector]
-    ) -> None:
-        """Make `gather_state` tell the owner's selector which blocks read data on other ranks."""
-        if self._group and not self._input_key_prefix:
-            self._input_key_prefix = self.run_on_owner(lambda: f"blockfed/{secrets.token_hex(8)}")
+    def observe_inputs(self, get_selector: Callable[[], BlockSelector]) -> None:
+        """Make `gather_state` give the owner's selector the observations of every rank."""
         if self.is_owner:
             self._selector = get_selector()
-        elif self._input_log is None:
-            parameters = self._model.named_parameters()
-            owners = {id(value): blocks_by_path.get(path, "") for path, value in parameters}
-            # A reference cycle would keep Gloo's threads alive after `destroy_process_group`.
-            reference = weakref.WeakMethod(self._publish_inputs)
-            self._input_log = InputLog(lambda: (publish := reference()) and publish())
-            self._input_log.observe_model(self._model, owners, set(blocks_by_path.values()))
+        if self._group or self.host_copy:
+            key_prefix = self.run_on_owner(lambda: f"blockfed/{secrets.token_hex(8)}")
+            self._store, is_sharded = RecordStore(self._group, key_prefix), bool(self.host_copy)
+            self._recorder = RankRecorder(self._model, self._store, self.is_owner, is_sharded)
+
+    def start_records(self) -> None:
+        """Call it before the next forward pass, wherever the selector may have started a round."""
+        if self._recorder:
+            scope = self.run_on_owner(lambda: cast(BlockSelector, self._selector).scope)
+            self._recorder.start_record(scope)
 
     def close(self) -> None:
-        if self._input_log:
-            self._input_log.close()
+        if self._recorder:
+            self._recorder.close()
         if self.host_copy:
             self.host_copy.exit_barrier.close()
         if self._control_group:
@@ -152,14 +146,10 @@ class RankGroup:
         self.gather_inputs()
 
     def gather_inputs(self) -> None:
-        if self._group:
-            inputs = self._input_log.list_inputs() if self._input_log else {}
-            gathered = [inputs] * len(self._ranks) if self.is_owner else None
-            with record_failure(self._control_group):
-                distributed.gather_object(inputs, gathered, self._ranks[0], self._control_group)
-            for rank_inputs in gathered or ():
-                if self._selector:
-                    self._selector.merge_inputs(rank_inputs)
+        if self._recorder:
+            records = self.gather_objects(self._recorder.build_record())
+            if self._selector:
+                self._selector.merge_records(records)
 
     def gather_objects(self, value: Result) -> list[Result]:
         """Return the `value` of each rank, on every rank."""
@@ -177,9 +167,11 @@ class RankGroup:
         `match` describes this rank's model. The result describes the owner's `module`, which under
         FSDP2 needs the same boundary and `step_count` on all ranks.
         """
-        self._read_published_inputs()
+        if self._recorder and self._selector:
+            self._selector.merge_records([None, *map(self._store.read_record, self._ranks[1:])])
         if self.host_copy:
-            return self.host_copy.gather_after_interruption(match, has_failed, step_count)
+            gather = self.gather_state
+            return self.host_copy.gather_after_interruption(match, has_failed, step_count, gather)
         return match
 
     def broadcast_state(self, paths: Collection[str] | None = None) -> None:
@@ -204,24 +196,6 @@ class RankGroup:
             message = content.view(torch.uint8) if is_float8_tensor(content) else content
             distributed.broadcast(message, self._ranks[0], self._group)
             writer.write_tensor(tensor, content)  # on the owner too, so that all copies stay equal
-
-    def _publish_inputs(self) -> None:
-        """It runs in the forward pass, so it precedes the owner's step on those inputs."""
-        assert self._input_log is not None
-        with contextlib.suppress(*STORE_ERRORS):
-            store = get_store(self._group)
-            key = f"{self._input_key_prefix}/{distributed.get_rank()}"
-            store.set(key, pickle.dumps(self._input_log.list_inputs()))
-            store.check([key])  # `set` waits for no reply
-
-    def _read_published_inputs(self) -> None:
-        if not (self._group and self._selector):
-            return
-        with contextlib.suppress(*STORE_ERRORS):
-            store = get_store(self._group)
-            for key in (f"{self._input_key_prefix}/{rank}" for rank in self._ranks[1:]):
-                if store.check([key]):
-                    self._selector.merge_inputs(pickle.loads(store.get(key)))
 
     def _broadcast_object(self, value: Any) -> Any:
         """None, the result of most steps, takes a single collective."""

@@ -1,0 +1,83 @@
+"""One rank's observations of its inputs and shards, which the owner's `BlockSelector` merges.
+
+See journal/bug-placeholder-on-several-ranks.md.
+"""
+
+import contextlib
+import pickle
+import weakref
+from typing import Any, NamedTuple
+
+from torch import distributed, nn
+
+from blockfed.site.updates.block_changes import Gradient
+from blockfed.torch.declarations.declaration import RankRecord, RecordScope
+from blockfed.torch.declarations.gradients import GradientLog
+from blockfed.torch.declarations.inputs import InputLog
+from blockfed.torch.parallel.group_pool import get_store
+
+# The store's process may have exited, or the program may have destroyed the group.
+STORE_ERRORS = (KeyError, RuntimeError, ValueError)
+
+
+class RecordStore(NamedTuple):
+    """Each rank's latest record, for an exit that can use no collective."""
+
+    group: Any
+    key_prefix: str  # random, because `torchrun` keeps the store in a restart
+
+    def write_record(self, record: RankRecord) -> None:
+        with contextlib.suppress(*STORE_ERRORS):
+            store, key = get_store(self.group), f"{self.key_prefix}/{distributed.get_rank()}"
+            store.set(key, pickle.dumps(record))
+            store.check([key])  # `set` waits for no reply
+
+    def read_record(self, rank: int) -> RankRecord | None:
+        with contextlib.suppress(*STORE_ERRORS):
+            store, key = get_store(self.group), f"{self.key_prefix}/{rank}"
+            if store.check([key]):
+                record: RankRecord = pickle.loads(store.get(key))
+                return record
+        return None
+
+
+class RankRecorder:
+    """The owner's selector observes that rank's inputs itself, but not its shards."""
+
+    def __init__(
+        self, model: nn.Module, store: RecordStore, is_owner: bool, is_sharded: bool
+    ) -> None:
+        self._model, self._store, self._number = model, store, 0
+        # A reference cycle would keep Gloo's threads alive after `destroy_process_group`.
+        reference = weakref.WeakMethod(self._publish_inputs)
+        self._input_log = None if is_owner else InputLog(lambda: (call := reference()) and call())
+        self._gradient_log = GradientLog() if is_sharded else None
+        self._parameters: dict[str, nn.Parameter] = {}  # by path
+
+    def start_record(self, scope: RecordScope) -> None:
+        """Does nothing unless the owner has started a record since the last call."""
+        if scope.number == self._number:
+            return
+        self._number, self._parameters = scope.number, dict(self._model.named_parameters())
+        if self._gradient_log:
+            self._gradient_log.start_round(self._model)
+        if self._input_log:
+            tensors = self._parameters | dict(self._model.named_buffers())
+            owners = {id(tensors[k]): x for k, x in scope.blocks_by_path.items() if k in tensors}
+            self._input_log.observe_model(self._model, owners, scope.observed_blocks)
+
+    def build_record(self) -> RankRecord:
+        gradients: dict[str, Gradient] = {}
+        if log := self._gradient_log:
+            gradients = {path: log.get_gradient(x) for path, x in self._parameters.items()}
+        inputs = self._input_log.summarize_calls() if self._input_log else None
+        return RankRecord(self._number, inputs, gradients)
+
+    def close(self) -> None:
+        if self._input_log:
+            self._input_log.close()
+
+    def _publish_inputs(self) -> None:
+        """It runs in the forward or backward pass, so it precedes the owner's step."""
+        assert self._input_log is not None
+        self._store.write_record(RankRecord(self._number, self._input_log.summarize_calls(), {}))
