@@ -201,7 +201,7 @@ def test_restore_needs_no_user_name_and_fills_a_linked_directory(incident, tmp_p
 
     names = {path.name for path in (tmp_path / "disk").iterdir()}
     file_names = {"restore-point.json", "retained-versions.json"}
-    assert names == {"lost+found", "chunks", "etcd", "versions", *file_names}
+    assert names == {"lost+found", "candidates", "chunks", "etcd", "versions", *file_names}
 
 
 def test_survivor_keeps_a_final_best_version_beside_a_provisional_one(tmp_path):

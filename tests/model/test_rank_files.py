@@ -35,6 +35,18 @@ for name in ("slices", "consolidated"):
         name, save_distributed=True, enable_consolidation=name == "consolidated"
     )
     checkpoint.save(model.state_dict(), storage_writer=writer)
+
+
+class OrderedWriter(checkpoint.HuggingFaceStorageWriter):
+    def write_data(self, *arguments):
+        for writing_rank in (1, 0):  # both write the same file, and rank 0's has no offset
+            if rank == writing_rank:
+                result = super().write_data(*arguments)
+            distributed.barrier()
+        return result
+
+
+checkpoint.save(model.state_dict(), storage_writer=OrderedWriter("overwritten"))
 state = get_model_state_dict(model, options=StateDictOptions(full_state_dict=True))
 placement = sharding_spec.ChunkShardingSpec(0, ["rank:0/cpu", "rank:1/cpu"])
 shards = {"weight": sharded_tensor.ones(placement, 4, 2)}
@@ -50,6 +62,8 @@ distributed.destroy_process_group()
 EXPECTED_REMEDIES = {
     "slices": "'weight'.*enable_consolidation",
     "slices/*": "'weight'.*enable_consolidation",
+    "overwritten": "'weight'.*enable_consolidation",
+    "overwritten/*": "'weight'.*enable_consolidation",
     "trainer": "dcp_to_torch",
     "trainer/native": "dcp_to_torch",
     "trainer/native/*": "dcp_to_torch",

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from blockfed import Client
+from blockfed import Client, Operator
 from blockfed.client.revocations import read_revocations
 from blockfed.protocol.membership import (
     LIST_SITES,
@@ -21,7 +21,7 @@ from blockfed.server.worker.attestation import read_worker_attestation
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import capture_error, run_command, start_cluster, submit_delta
-from tests.support import wait_until
+from tests.support import run_blockfed, wait_until
 
 
 def is_revoked(replica, credentials_directory):
@@ -77,10 +77,36 @@ def test_restore_keeps_later_revocations_and_deletes_persisted_updates(tmp_path)
             wait_until(lambda paths=paths: not any(path.exists() for path in paths))
 
 
+def test_named_operator_repeats_its_revocation_after_the_loss_of_every_replica(tmp_path):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        site, replica = cluster.enroll_site("a"), cluster.replicas[0]
+        cluster.operator.add_operator("person", tmp_path / "person", role="operator", timeout=60)
+        run_command(cluster, "backup", tmp_path / "backup")
+        with Operator(tmp_path / "person") as person:
+            person.revoke_site("a", 60)
+        for node in cluster.nodes:
+            node.kill()
+        shutil.rmtree(replica.data_directory)
+        (replica.directory / "revocations.json").unlink(missing_ok=True)
+        arguments = tmp_path / "backup", replica.directory, "--highest-version=0"
+        assert "'person'" in run_blockfed("restore", *arguments).stderr
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait_until_ready()
+        assert get_site_states(cluster) == {"a": "enrolled"}
+
+        with Operator(tmp_path / "person") as person:
+            person.get_status(60)
+
+        assert get_site_states(cluster) == {"a": "revoked"}
+        assert is_revoked(replica, site)
+
+
 @pytest.mark.parametrize("has_witness", [False, True])
 def test_old_disk_does_not_undo_another_operators_revocation(tmp_path, has_witness):
     with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
         site, replica = cluster.enroll_site("a"), cluster.replicas[0]
+        other_site = cluster.enroll_site("b")
         replica.stop()
         old_disk = shutil.copytree(replica.data_directory, tmp_path / "old-disk")
         replica.start()
@@ -104,9 +130,11 @@ def test_old_disk_does_not_undo_another_operators_revocation(tmp_path, has_witne
 
         if has_witness:
             wait_until(lambda: "proves that version 0" in replica.read_log(), 60)
+            with Client(other_site) as client, pytest.raises(TimeoutError, match="a witness prov"):
+                client.fetch_version(timeout=3)  # the witness could be another site
             assert is_revoked(replica, site)  # while the service is suspended
             cluster.operator.accept_loss(0, 120)
-        wait_until(lambda: get_site_states(cluster) == {"a": "revoked"}, 60)
+        wait_until(lambda: get_site_states(cluster) == {"a": "revoked", "b": "enrolled"}, 60)
         assert is_revoked(replica, site)
 
 

@@ -7,8 +7,17 @@ import pytest
 
 from blockfed import Operator
 from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.control import GET_SNAPSHOT, SET_PAUSED
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.membership import (
+    ADD_SITES,
+    UPDATE_SITE,
+    SiteBatch,
+    SiteChange,
+    SiteRecord,
+    SiteState,
+)
 from blockfed.protocol.relay import ForwardedRequest
 from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.security.authority import CertificateAuthority
@@ -107,7 +116,7 @@ def test_commands_add_a_person_whom_the_audit_log_names_until_revoked(cluster, t
 def test_named_operator_cannot_change_who_is_trusted(cluster, add_person, tmp_path):
     directory, leader = add_person("person-1", role="operator"), cluster.get_leader()
 
-    for name in ("announcement", "operators/add", "credentials/revoke"):
+    for name in ("announcement", "operators/add", "credentials/revoke", "sites/add", "accept-loss"):
         assert get_status_code(leader, directory, f"/v1/operator/{name}") == 403
     with Operator(directory) as operator:
         assert operator.export_version(tmp_path / "model.safetensors", timeout=60) == 1
@@ -147,6 +156,39 @@ def test_certificate_whose_record_is_lost_is_refused(cluster, add_person):
 
     with Operator(directory) as viewer, pytest.raises(RequestError, match="not registered"):
         viewer.get_status(60)
+
+
+def test_lost_certificate_reaches_no_route_of_a_replica(cluster, add_person):
+    directory = add_person("person-1", role="operator")
+    peer = Peer(Role.OPERATOR, "person-1", "lost", access=Credentials(directory).peer.access)
+    authority = CertificateAuthority(cluster.operator.directory / "authority")
+    authority.issue_credentials(peer, directory)
+
+    for replica in cluster.replicas:
+        for path in ("/v1/chunks", "/v1/operator/chunks/reserve"):
+            assert get_status_code(replica, directory, path, b'{"digests": []}') in (403, 503)
+
+
+@pytest.mark.parametrize("state", [SiteState.REVOKED, SiteState.ENROLLED])
+def test_site_record_cannot_take_another_partys_credential(cluster, add_person, state):
+    credential_id = Credentials(add_person("person-1")).peer.credential_id
+    site = SiteRecord(name="other", credential_id=credential_id, modalities=(), state=state)
+
+    with pytest.raises(RequestError, match="site 'other'"):
+        cluster.operator.call(ADD_SITES, SiteBatch(sites=(site,)), 60)
+    assert [record.name for record in cluster.operator.list_operators(60)] == ["person-1"]
+
+
+def test_quarantine_outlasts_a_new_credential(cluster):
+    cluster.enroll_site("quarantined")
+    cluster.operator.call(UPDATE_SITE, SiteChange(name="quarantined", is_quarantined=True), 60)
+    cluster.operator.revoke_site("quarantined", 60)
+
+    cluster.operator.invite_sites([RosterEntry(name="quarantined", modalities=())], timeout=60)
+
+    (site,) = (s for s in cluster.operator.get_registry(60).sites if s.name == "quarantined")
+    cluster.operator.revoke_site("quarantined", 60)  # a later rotation would wait for it
+    assert (site.state, site.is_quarantined) == (SiteState.INVITED, True)
 
 
 def test_forwarded_identity_of_other_callers_has_no_new_field():

@@ -151,3 +151,14 @@ def test_cancelled_stream_loses_no_job_that_the_writer_has_taken(tmp_path):
 
     assert 16 < len(taken_indexes) < 100
     assert taken_indexes <= finished_indexes
+
+
+def test_corrupt_chunk_on_a_read_only_disk_counts_as_missing(tmp_path):
+    store, payload = ChunkStore(tmp_path), memoryview(b"chunk")
+    store.write_chunk(digest := compute_digest(payload), payload)
+    (tmp_path / digest).write_bytes(b"other")
+
+    with mock.patch("os.unlink", side_effect=OSError(errno.EROFS, "Read-only file system")):
+        assert store.verify_file(digest) == 0
+
+    assert store.list_missing_digests([digest]) == [digest]

@@ -1,3 +1,4 @@
+import asyncio
 import errno
 import os
 import sys
@@ -5,7 +6,9 @@ from unittest import mock
 
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
+from blockfed.server.replica.history import History
 from blockfed.server.replica.record_store import RecordStore
+from tests.replica.page_cache import corrupt_behind_cache
 
 RECORD = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0)
 
@@ -54,3 +57,14 @@ def test_commit_succeeds_if_a_cancelled_vote_moves_the_candidate_first(tmp_path)
 
     assert store.list_committed_versions() == [RECORD.id]
     assert store.read_record(RECORD.id).digest == RECORD.digest
+
+
+def test_verification_reads_the_disk(tmp_path, monkeypatch):
+    store = RecordStore(tmp_path)
+    store.commit_record(RECORD)
+    history = History(store, None, [])
+    assert asyncio.run(history.verify_record(0))
+
+    corrupt_behind_cache(monkeypatch, next(tmp_path.glob("versions/*")))
+
+    assert not asyncio.run(history.verify_record(0))

@@ -48,9 +48,9 @@ FEDERATION_READ_PATHS = frozenset({"/v1/operator/operators/list"})
 # For operators without a limit on studies, because these affect every study.
 FEDERATION_PATHS = frozenset(
     {
-        *("/v1/operator/sites/add", "/v1/operator/sites/revoke", "/v1/operator/sites/revoke-batch"),
+        *("/v1/operator/sites/revoke", "/v1/operator/sites/revoke-batch"),
         *("/v1/operator/studies/add", "/v1/operator/studies/state", "/v1/operator/studies/file"),
-        *("/v1/operator/snapshot", "/v1/study/federation", "/v1/operator/accept-loss"),
+        *("/v1/operator/snapshot", "/v1/study/federation"),
     }
 )
 

@@ -11,6 +11,7 @@ from cryptography import x509
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.fetch import fetch_profile
 from blockfed.client.reader import VersionReader
+from blockfed.client.revocations import read_revocations
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import SiteResult, Summaries
@@ -18,8 +19,10 @@ from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import membership, operators
+from blockfed.protocol.control import SET_PAUSED
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.evaluation import GET_EVALUATION, GET_SITE_RESULTS
+from blockfed.protocol.membership import SiteName, SiteState
 from blockfed.protocol.operators import (
     ClusterStatus,
     VersionNumber,
@@ -38,10 +41,17 @@ logger = logging.getLogger(__name__)
 
 
 class OperatorSession(VersionReader):
+    _has_repeated_revocations = False
+
     def call(
         self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
     ) -> Reply:
-        return self.run_coroutine(self._leader.call(endpoint, request), timeout)
+        async def call_leader() -> Reply:
+            if not self._has_repeated_revocations or endpoint is SET_PAUSED:
+                await self._repeat_revocations()
+            return await self._leader.call(endpoint, request)
+
+        return self.run_coroutine(call_leader(), timeout)
 
     def call_replica(
         self,
@@ -142,6 +152,19 @@ class OperatorSession(VersionReader):
                 "`blockfed init` wrote"
             )
         return CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
+
+    async def _repeat_revocations(self) -> None:
+        """Revoke the sites that this directory has revoked, and that a restore has readmitted.
+
+        A session does so before its first call, and before each one that lets a round commit.
+        """
+        revocations = await asyncio.to_thread(read_revocations, self.directory)
+        if revoked_ids := set(revocations.revoked_credentials):
+            for site in (await self._leader.call(membership.LIST_SITES, Empty())).sites:
+                if site.credential_id in revoked_ids and site.state is not SiteState.REVOKED:
+                    await self._leader.call(membership.REVOKE_SITE, SiteName(name=site.name))
+                    logger.warning("site %r is revoked again; the cluster had lost that", site.name)
+        self._has_repeated_revocations = True
 
     async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
         if self._network.credentials.peer.access:

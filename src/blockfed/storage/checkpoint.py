@@ -14,7 +14,12 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
 from blockfed.storage.model_file import ModelFile
-from blockfed.storage.rank_files import validate_file_content, validate_file_name
+from blockfed.storage.rank_files import (
+    SHARDING_KEY,
+    validate_file_content,
+    validate_file_name,
+    validate_total_size,
+)
 from blockfed.storage.state_dict_file import StateDictFile, is_state_dict_file
 
 INDEX_PATTERN = "*.index*.json"
@@ -25,6 +30,13 @@ MODEL_PATTERNS = ("*.safetensors", "*model*.bin", "*model*.pt", "*model*.pth")
 
 class _ShardIndex(BaseModel):
     weight_map: dict[str, str] = Field(min_length=1)  # file names by tensor name
+    metadata: Any = None
+
+
+class _Shards(dict[Path, set[str]]):
+    """Each file of a checkpoint, with the tensor names that an index lists for it."""
+
+    total_size: object = None  # in the index
 
 
 class Checkpoint(Mapping[str, NDArray[Any]]):
@@ -37,7 +49,8 @@ class Checkpoint(Mapping[str, NDArray[Any]]):
         self.overlaps: list[tuple[str, str]] = []  # the names of tensors that share elements
         self.ties: list[list[str]] = []  # the names of each tensor that has several
         paths_by_tensor: dict[str, Path] = {}
-        for shard_path, expected_names in _list_shards(path).items():
+        shards = _list_shards(path)
+        for shard_path, expected_names in shards.items():
             file = _open_file(shard_path, is_indexed=bool(expected_names))
             if isinstance(file, StateDictFile):
                 self.overlaps += file.overlaps
@@ -58,6 +71,8 @@ class Checkpoint(Mapping[str, NDArray[Any]]):
                 if self.metadata.setdefault(key, value) != value and key.startswith("blockfed."):
                     raise ConfigurationError(f"the shards of {path} differ in metadata key {key!r}")
         self.headers = {name: file.headers[name] for name, file in self._files.items()}
+        if SHARDING_KEY in self.metadata:
+            validate_total_size(path, self.headers, shards.total_size)
 
     def merge_ties(self, existing_names: Collection[str] = ()) -> None:
         """Keep one name of each tie, and map the others to it in the metadata, like safetensors.
@@ -90,8 +105,7 @@ def _open_file(path: Path, *, is_indexed: bool) -> ModelFile | StateDictFile:
     return file
 
 
-def _list_shards(path: Path) -> dict[Path, set[str]]:
-    """Return each file of the checkpoint, with the tensor names that an index lists for it."""
+def _list_shards(path: Path) -> _Shards:
     if path.is_dir():
         return _list_directory_shards(path)
     shards = _read_index(path) if path.suffix == ".json" else _find_sibling_shards(path)
@@ -103,7 +117,7 @@ def _list_shards(path: Path) -> dict[Path, set[str]]:
     return shards
 
 
-def _list_directory_shards(directory: Path) -> dict[Path, set[str]]:
+def _list_directory_shards(directory: Path) -> _Shards:
     for pattern in MODEL_PATTERNS:
         # Hidden files include the "._" files that macOS adds to a copy.
         if paths := [directory / name for name in sorted(glob.glob(pattern, root_dir=directory))]:
@@ -123,13 +137,13 @@ def _list_directory_shards(directory: Path) -> dict[Path, set[str]]:
     )
 
 
-def _find_sibling_shards(path: Path) -> dict[Path, set[str]]:
+def _find_sibling_shards(path: Path) -> _Shards:
     for index_path in sorted(path.parent.glob(INDEX_PATTERN)):
         with contextlib.suppress(ConfigurationError):  # it may belong to another program
             if path in (shards := _read_index(index_path)):
                 return shards
     if not (match := SHARD_NAME.fullmatch(path.name)) or len(match["count"].lstrip("0")) > 5:
-        return {path: set()}
+        return _Shards({path: set()})
     count = int(match["count"])
     width = len(match["number"]) if match["number"].startswith("0") else 0
     paths = [
@@ -141,16 +155,18 @@ def _find_sibling_shards(path: Path) -> dict[Path, set[str]]:
         del paths[0]
     elif not paths[-1].exists():
         del paths[-1]
-    return {shard: set() for shard in (*paths, path)}
+    return _Shards({shard: set() for shard in (*paths, path)})
 
 
-def _read_index(path: Path) -> dict[Path, set[str]]:
+def _read_index(path: Path) -> _Shards:
     try:
         index = _ShardIndex.model_validate_json(path.read_text("utf-8-sig"))
     except (OSError, ValueError) as error:
         cause = describe_validation_error(error) if isinstance(error, ValidationError) else error
         raise ConfigurationError(f"cannot read {path} as an index of shards: {cause}") from None
-    shards: dict[Path, set[str]] = {}
+    shards = _Shards()
+    if isinstance(index.metadata, dict):
+        shards.total_size = index.metadata.get("total_size")
     for tensor_name, file_name in index.weight_map.items():
         if Path(file_name).is_absolute() or ".." in Path(file_name).parts:
             raise ConfigurationError(f"index {path} names {file_name!r}, outside its directory")

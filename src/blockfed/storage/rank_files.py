@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.schema import format_names
+from blockfed.model.schema import TensorHeader, format_names
 
 GATHER_REMEDY = (
     "save the result of torch.distributed.checkpoint.state_dict.get_model_state_dict(model, "
@@ -45,19 +45,34 @@ def validate_file_name(path: Path) -> None:
 def validate_file_content(
     path: Path, names: Collection[str], metadata: Mapping[str, str], *, is_indexed: bool
 ) -> None:
-    """Raise if the tensors `names` are slices. PyTorch writes an index only for whole tensors."""
+    """Raise if the tensors `names` are slices. An indexed file also needs `validate_total_size`."""
     sharding = metadata.get(SHARDING_KEY)
     if sharding and (not is_indexed or _NONZERO_OFFSET.search(sharding)):
-        raise ConfigurationError(
-            f"{path} has one rank's slices of {format_names(names)}, from a distributed "
-            "checkpoint; save it with HuggingFaceStorageWriter(path, save_distributed=True, "
-            f"enable_consolidation=True), or {GATHER_REMEDY}"
-        )
+        raise _build_slices_error(path, names)
     if flat_names := list(filter(_FLAT_PARAMETER.search, names)):
         raise ConfigurationError(
             f"tensors {format_names(flat_names)} of {path} are FSDP's flat parameters; "
             f"{GATHER_REMEDY}"
         )
+
+
+def validate_total_size(
+    path: Path, headers: Mapping[str, TensorHeader], total_size: object
+) -> None:
+    """Raise unless the files that PyTorch wrote have the `total_size` of their index.
+
+    By default every rank writes the same file, and the index counts the bytes of all ranks.
+    """
+    if total_size != sum(header.byte_count for header in headers.values()):
+        raise _build_slices_error(path, headers)
+
+
+def _build_slices_error(path: Path, names: Collection[str]) -> ConfigurationError:
+    return ConfigurationError(
+        f"{path} has one rank's slices of {format_names(names)}, from a distributed "
+        "checkpoint; save it with HuggingFaceStorageWriter(path, save_distributed=True, "
+        f"enable_consolidation=True), or {GATHER_REMEDY}"
+    )
 
 
 def _find_other_rank(path: Path) -> Path | None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
@@ -23,6 +24,7 @@ from blockfed.server.coordinator.records import (
     STATE_KEY,
     ClusterState,
 )
+from blockfed.server.replica.chunk_store import DiskCheck
 from blockfed.server.replica.record_store import UNKNOWN_DIGEST
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record, write_record
@@ -44,7 +46,7 @@ def write_backup(
     The tensors of the last `kept_backup_count` earlier backups stay in `directory`.
     """
     marker_path = create_directory(directory) / MARKER_FILE_NAME
-    if any(directory.iterdir()) and not marker_path.exists():
+    if set(os.listdir(directory)) - {"lost+found"} and not marker_path.exists():
         raise ConfigurationError(f"{directory} is not empty and is not a backup")
     with hold_lock(marker_path):  # an overlapping backup would delete this one's chunks
         frozen_digests = operator.fetch_schema(timeout).frozen_digests
@@ -111,8 +113,9 @@ def _copy_cluster(
     async def store_chunk(digest: Digest, payload: memoryview) -> None:
         await asyncio.to_thread(backup.chunks.write_chunk, digest, payload)
 
+    check = DiskCheck()
     operator.download_chunks(
-        [d for d in digests if backup.chunks.read_chunk(d) is None], store_chunk, timeout
+        [d for d in digests if backup.chunks.read_chunk(d, check) is None], store_chunk, timeout
     )
     backup.chunks.sync_chunks()
     _copy_records(operator, backup, state.latest, timeout)
@@ -143,7 +146,7 @@ def _copy_records(
     expected: VersionId | None = latest  # None below a lost record
     for number in range(latest.number, -1, -1):
         version = expected or versions.get(number, VersionId(number=number, digest=UNKNOWN_DIGEST))
-        if (record := backup.records.read_record(version)) is None:
+        if (record := backup.records.read_record(version, bypasses_cache=True)) is None:
             if (record := operator.find_record(number, timeout)) is None:
                 logger.warning(
                     "no replica has the record of version %d, nor does the backup", number

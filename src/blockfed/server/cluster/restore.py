@@ -11,6 +11,7 @@ from pathlib import Path
 from blockfed.aggregation.evaluation_means import add_reports, list_summarized_versions
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import EvaluationReport, Evaluations
+from blockfed.model.operator_access import OperatorRole
 from blockfed.model.schema import format_names
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.budget import Charges
@@ -100,6 +101,8 @@ def restore_backup(
 
     replay.repeat_history(source)
     replay.repeat_actions(new_actions)
+    if survivor_directory is None:
+        _warn_of_named_revocations(replay.state)
     values = _build_values(snapshot, replay)
     values |= _merge_charges(values, survivor_directory, backup_number, highest_number)
     evaluations = _build_evaluations(source, restored, backup_number, snapshot, replay.state)
@@ -121,6 +124,7 @@ def restore_backup(
             record = build_successor(record, latest.number, ())
             draft.records.commit_record(record)
         draft.records.sync_records()
+        draft.records.exclude_older_releases(state.feature_level)
         blocks = federation.layout.select_extensions(record.manifest.extensions).schema.blocks
         state = state.replace(
             latest=record.id,
@@ -138,6 +142,17 @@ def restore_backup(
     return latest.number, record.manifest.number
 
 
+def _warn_of_named_revocations(state: ClusterState) -> None:
+    records = state.active_operators.values()
+    if names := [r.name for r in records if r.access.role is OperatorRole.OPERATOR]:
+        logger.warning(
+            "if every replica's machine is new, only the directories of the operators %s have "
+            "their revocations since the backup; have each run `blockfed status` before the rounds "
+            "resume",
+            format_names(names, len(names)),
+        )
+
+
 def _get_user_name() -> str:
     try:
         return getpass.getuser()
@@ -153,8 +168,8 @@ def _create_draft(data_directory: Path) -> Iterator[VersionDirectory]:
     try:
         yield VersionDirectory(path)
         # No cluster starts without the records, not even from the initial version.
-        names = "chunks", "etcd", RESTORE_POINT_FILE_NAME, RETAINED_VERSIONS_FILE_NAME, "versions"
-        for name in names:
+        file_names = RESTORE_POINT_FILE_NAME, RETAINED_VERSIONS_FILE_NAME
+        for name in ("candidates", "chunks", "etcd", *file_names, "versions"):
             (path / name).rename(data_directory / name)
             sync_directory(data_directory)
     finally:

@@ -180,7 +180,7 @@ class Coordinator:
             elif isinstance(request, workers.WorkerInfo):
                 self._prober.record_registration(peer, request)
             try:
-                context = await self._get_context()
+                context = await self._get_context(peer)
                 _admit_release(context, peer)
                 if peer.access and router.study_name == DEFAULT_STUDY_NAME:
                     api.named_operators.get_operator(context.state_store.state, peer)
@@ -317,13 +317,15 @@ class Coordinator:
         if attestation and not (cache and cache.is_redundant(attestation)):
             self._witnesses.record_report(peer, attestation)
 
-    async def _get_context(self) -> LeaderContext:
+    async def _get_context(self, peer: Peer) -> LeaderContext:
         await self.election.wait_for_takeover()  # or it would refer the caller to the lost leader
         if self.election.leader == self._name and not (self.context or self.find_loss()):
             await self._term_started.wait_until(
                 lambda: bool(self.context), TERM_START_TIMEOUT_SECONDS
             )
         if loss := self.find_loss():
+            if peer.is_external:  # the witness may be another site
+                loss = loss.replace(witness="a witness")
             raise RequestError(ErrorCode.UNAVAILABLE, str(loss))
         if self.context:
             return self.context

@@ -6,7 +6,8 @@ A replica's data directory has:
 - `chunks/ID.pack`: From feature level 4: about 16 MiB of steps, and of chunks below 64 KiB
 - `versions/NUMBER-DIGEST.jsonl`: The manifest and the ledger, one line each; `.gz` if old and
   large. An empty file marks a lost record.
-- `candidates/`: The same, voted for and not yet seen committed
+- `candidates/`: The same, voted for and not yet seen committed. From feature level 5 also an
+  empty directory, at which older releases exit.
 - `charges.json`, `retained-versions.json`: Copies from etcd, for `restore --survivor`
 - `restore-point.json`: The values with which etcd starts after a restore
 - `etcd/`: The member's data, and the identity that exposes an old disk

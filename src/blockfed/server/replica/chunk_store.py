@@ -397,8 +397,12 @@ class ChunkStore:
     def _remove_corrupt_file(self, file_name: str) -> None:
         logger.error("%s is corrupt", self._get_path(file_name))
         self._forget_packs([file_name])
-        self._remove_file(file_name)
-        self.corrupt_count += 1
+        try:
+            self._remove_file(file_name)
+        except OSError as error:  # as on a read-only disk, where the repair then raises an alert
+            self._mark_unreadable(Extent(file_name, file_name), str(error))
+        else:
+            self.corrupt_count += 1
 
     def _remove_file(self, file_name: str) -> None:
         with self._lock:

@@ -142,7 +142,8 @@ class History:
 
     async def verify_record(self, number: int) -> bool:
         """Return whether the record of version `number` is intact. The next save repairs it."""
-        if await asyncio.to_thread(self._store.read_record, self._get_version(number)):
+        version = self._get_version(number)
+        if await asyncio.to_thread(self._store.read_record, version, bypasses_cache=True):
             return True
         if self._table.get_state(number) is EntryState.SAVED:
             self._table.set_state(number, EntryState.UNSAVED)

@@ -7,12 +7,19 @@ import os
 import re
 import zlib
 from collections.abc import Container, Iterator
+from functools import partial
 from pathlib import Path
 
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
-from blockfed.storage.files import TEMPORARY_SUFFIX, create_directory, replace_file, sync_directory
+from blockfed.storage.files import (
+    TEMPORARY_SUFFIX,
+    create_directory,
+    drop_cached_pages,
+    replace_file,
+    sync_directory,
+)
 
 MAX_CHAIN_BYTES = 4 << 20
 FILE_NAME_PATTERN = re.compile(r"(\d{8,})-([0-9a-f]{64})\.jsonl(\.gz)?")
@@ -20,6 +27,10 @@ COMPRESSED_SUFFIX = ".gz"
 MIN_COMPRESSED_RECORD_BYTES = 64 << 10
 COMPRESSION_LEVEL = 6
 UNKNOWN_DIGEST = "0" * 64  # of a version whose record is lost, together with its successor's
+# Releases up to 0.4.0 exit at their start, because they cannot unlink a directory with this suffix.
+# Those before 0.3.1 would otherwise delete every pack before they learn the feature level.
+RELEASE_MARKER_NAME = f"feature-level-5-needs-blockfed-0.4.1-or-later{TEMPORARY_SUFFIX}"
+RELEASE_MARKER_LEVEL = 5
 
 logger = logging.getLogger(__name__)
 
@@ -36,8 +47,14 @@ class RecordStore:
         ):
             create_directory(directory)
             for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
-                path.unlink()
+                if path.name != RELEASE_MARKER_NAME:
+                    path.unlink()
             sync_directory(directory)  # a killed process may have left renames that are not durable
+
+    def exclude_older_releases(self, feature_level: int) -> None:
+        """Keep the releases that `feature_level` excludes from opening this data directory."""
+        if feature_level >= RELEASE_MARKER_LEVEL:
+            create_directory(self._candidate_directory / RELEASE_MARKER_NAME)
 
     def list_committed_versions(self) -> list[VersionId]:
         entries = sorted(set(self.scan_committed_versions()))
@@ -47,13 +64,16 @@ class RecordStore:
         """Yield each number with its digest, at least once, with constant memory."""
         return _scan_versions(self._committed_directory)
 
-    def read_record(self, version: VersionId) -> VersionRecord | None:
-        """Return the record if it is intact."""
+    def read_record(
+        self, version: VersionId, *, bypasses_cache: bool = False
+    ) -> VersionRecord | None:
+        """Return the record if it is intact. A read that certifies the copy bypasses the cache."""
         errors: list[OSError] = []
+        read = partial(_read_record, read_errors=errors, bypasses_cache=bypasses_cache)
         record = (  # in the order in which a concurrent commit or compression moves the file
-            _read_record(self._candidate_directory, version, "", errors)
-            or _read_record(self._committed_directory, version, "", errors)
-            or _read_record(self._committed_directory, version, COMPRESSED_SUFFIX, errors)
+            read(self._candidate_directory, version)
+            or read(self._committed_directory, version)
+            or read(self._committed_directory, version, COMPRESSED_SUFFIX)
         )
         if record is None and errors:
             self._unreadable_digests.add(version.digest)
@@ -107,7 +127,8 @@ class RecordStore:
             content = gzip.compress(_encode_record(record), COMPRESSION_LEVEL)
             replace_file(path + COMPRESSED_SUFFIX, content)
             self.sync_records()
-            if _read_record(self._committed_directory, version, COMPRESSED_SUFFIX):
+            directory = self._committed_directory
+            if _read_record(directory, version, COMPRESSED_SUFFIX, bypasses_cache=True):
                 os.unlink(path)
 
     def sync_records(self) -> None:
@@ -122,11 +143,17 @@ class RecordStore:
 
 
 def _read_record(
-    directory: Path, version: VersionId, suffix: str = "", read_errors: list[OSError] | None = None
+    directory: Path,
+    version: VersionId,
+    suffix: str = "",
+    read_errors: list[OSError] | None = None,
+    bypasses_cache: bool = False,
 ) -> VersionRecord | None:
     path = _get_path(directory, version) + suffix
     try:
         with (gzip.open if suffix else open)(path, "rt", encoding="utf-8") as file:
+            if bypasses_cache:
+                drop_cached_pages(file.fileno())
             manifest_json, ledger_json = file.read().split("\n")[:2]
         record = VersionRecord(manifest_json=manifest_json, ledger_json=ledger_json)
         if record.matches_digest(version.digest):

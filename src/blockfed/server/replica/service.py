@@ -28,6 +28,7 @@ from blockfed.protocol.rpc import Address, Empty, Frame, Network, Peer, Router
 from blockfed.protocol.sites import ChunkRequest, SequenceId
 from blockfed.security.chunk_reads import add_chunk_route
 from blockfed.security.revocation import check_revocation
+from blockfed.server.coordinator.api.named_operators import get_operator
 from blockfed.server.coordinator.records import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.service import Coordinator
@@ -100,11 +101,12 @@ class Replica:
         self._vote_job: _VoteJob | None = None
         self._checked_vote_job: _VoteJob | None = None
         self._is_registered = False
+        self._marked_feature_level = 0
         self._is_maintenance_due = False
         self._changed = Signal()
 
         peers = [address for address in replicas if address.node != name]
-        records = RecordStore(data_directory)
+        self._records = records = RecordStore(data_directory)
         self._chunks = ChunkStore(data_directory / "chunks", keeps_reserve=True)
         self.history = History(records, network, peers)
         timeout = federation.cluster.worker_timeout_seconds
@@ -179,7 +181,8 @@ class Replica:
                 state = ClusterState.decode(value) if value else None
                 self._state_read_at = get_monotonic_time()
                 old_numbers, numbers = (s and s.retained_versions for s in (self.state, state))
-                if numbers != old_numbers or not self._is_registered:  # not for each lease
+                old_level, level = (s and s.feature_level for s in (self.state, state))
+                if (numbers, level) != (old_numbers, old_level) or not self._is_registered:
                     self._request_maintenance()
                 self.state, self._is_registered = state, True
                 self._version_before_read = known_version
@@ -256,6 +259,7 @@ class Replica:
         self._alerts.pop("synchronize", None)
         if state:
             await self._check_state_not_outdated(state)
+            await self._exclude_older_releases(state.feature_level)
             await self._charges.copy_charges(state.latest.number)
             await self._retention.record_versions(state.retained_versions)
             vote_job = self._vote_job
@@ -276,6 +280,12 @@ class Replica:
                 self._alerts.pop("vote", None)  # the declined version has been copied since
         self._is_caught_up = True
         self._changed.notify()
+
+    async def _exclude_older_releases(self, feature_level: int) -> None:
+        if feature_level > self._marked_feature_level:
+            with contextlib.suppress(OSError):  # a full disk must not prevent the deletions
+                await asyncio.to_thread(self._records.exclude_older_releases, feature_level)
+                self._marked_feature_level = feature_level
 
     async def _check_state_not_outdated(self, state: ClusterState) -> None:
         """Raise if this disk has versions that etcd has lost, so that they are not deleted."""
@@ -298,14 +308,22 @@ class Replica:
         """Reread every file at a limited rate. `_maintain_disk` repairs what is corrupt."""
         while True:
             await asyncio.sleep(SCRUB_PAUSE_SECONDS)
-            for file_name in await asyncio.to_thread(self._chunks.list_file_names):
-                with self._repair_corruption():
-                    size = await asyncio.to_thread(self._chunks.verify_file, file_name)
-                await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
-            for number in range(self.history.highest_number + 1):
-                if self.history.get_digest(number) and await self.history.verify_record(number):
-                    await self.history.compress_old_record(number)
-                await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
+            try:
+                await self._verify_files()
+            except OSError as error:
+                self._raise_alert("scrub", f"cannot verify the stored files: {error}")
+            else:
+                self._alerts.pop("scrub", None)
+
+    async def _verify_files(self) -> None:
+        for file_name in await asyncio.to_thread(self._chunks.list_file_names):
+            with self._repair_corruption():
+                size = await asyncio.to_thread(self._chunks.verify_file, file_name)
+            await asyncio.sleep(max(size / SCRUB_BYTES_PER_SECOND, MIN_SCRUB_INTERVAL_SECONDS))
+        for number in range(self.history.highest_number + 1):
+            if self.history.get_digest(number) and await self.history.verify_record(number):
+                await self.history.compress_old_record(number)
+            await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
 
     async def _handle_vote_request(self, _: Peer, request: VoteRequest) -> Vote:
         if self._vote_job and request.sequence_id < self._vote_job.sequence_id:
@@ -460,6 +478,18 @@ class Replica:
 
     def _check_peer(self, peer: Peer) -> None:
         check_revocation(peer, self._get_revoked_ids(), get_monotonic_time() - self._state_read_at)
+        if peer.access:
+            self._check_registration(peer)
+
+    def _check_registration(self, operator: Peer) -> None:
+        """Refuse a named operator whose record a restore has lost, on the replica's routes too."""
+        if context := self.coordinator.context:
+            get_operator(context.state_store.state, operator)
+        elif self.state:
+            try:
+                get_operator(self.state, operator)
+            except RequestError as error:  # the next read of the state may have a new record
+                raise RequestError(ErrorCode.UNAVAILABLE, error.detail) from None
 
     def _raise_alert(self, activity: str, message: str) -> None:
         logger.error("%s", message)

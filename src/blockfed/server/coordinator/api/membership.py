@@ -30,6 +30,10 @@ from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.audit import build_action
 
 REVOCATION_POLL_SECONDS = 0.05
+INVITATION_FIELDS = {
+    *("name", "credential_id", "modalities", "weight_multiplier", "is_read_only", "state"),
+    *("invitation_expires_at", "authority_generation", "replicas_digest"),
+}
 
 
 async def list_sites(context: LeaderContext, _peer: Peer, _request: Empty) -> Registry:
@@ -45,11 +49,18 @@ async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> E
     def select_new_sites() -> list[SiteRecord]:
         sites_by_lowercase = {name.lower(): site for name, site in state_store.registry.items()}
         new_sites = []
-        for site in request.sites:
+        used_ids = {site.credential_id for site in state_store.registry.values()}
+        used_ids.update(record.credential_id for record in state_store.state.operators.values())
+        for requested_site in request.sites:
+            old_site = sites_by_lowercase.get(requested_site.name.lower())
+            site = _build_record(requested_site, old_site)
             _check_permissions(context, site)
-            old_site = sites_by_lowercase.get(site.name.lower())
             if old_site is None or old_site.credential_id != site.credential_id:  # else a retry
                 _check_replacement(context, old_site, site)
+                if site.credential_id in used_ids:
+                    detail = f"the credential ID of site {site.name!r} belongs to another party"
+                    raise RequestError(ErrorCode.BAD_REQUEST, detail)
+                used_ids.add(site.credential_id)
                 sites_by_lowercase[site.name.lower()] = site
                 new_sites.append(site)
         _check_capacity(context, new_sites)
@@ -185,6 +196,17 @@ def _describe_rebuild(context: LeaderContext, revoked_names: Sequence[str]) -> R
         is_update_dropped=True,
         replayed_count=len(other_sites) - len(resending_sites),
         resending_sites=tuple(resending_sites),
+    )
+
+
+def _build_record(requested_site: SiteRecord, old_site: SiteRecord | None) -> SiteRecord:
+    """Take only an invitation's fields from the caller. A quarantine outlasts the old key."""
+    if requested_site.state is SiteState.REVOKED:
+        detail = f"site {requested_site.name!r} cannot be added as revoked"
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
+    return SiteRecord(
+        **requested_site.model_dump(include=INVITATION_FIELDS),
+        is_quarantined=bool(old_site and old_site.is_quarantined),
     )
 
 
