@@ -219,3 +219,30 @@ def test_new_leader_rebuilds_the_same_state_after_each_event(seed):
 
     generator = random.Random(seed)
     asyncio.run(scenario(MemoryStore()))
+
+
+def test_finish_does_not_wait_for_a_withdrawn_update():
+    async def run():
+        state_store = await start_leader(MemoryStore(), 4)
+        await accept_update(state_store, "a", 1)
+        await state_store.record_batch(VOID, {}, lambda: True)
+        assert state_store.list_awaited_sites() == ["a"]
+
+        state_store.updates.get_update("a", f"{1:032}").is_withdrawn = True
+
+        assert state_store.list_awaited_sites() == []
+
+    asyncio.run(run())
+
+
+def test_new_leader_has_both_voided_updates_of_a_site_at_feature_level_3():
+    async def scenario(store):
+        state_store = await start_leader(store, 3)
+        for index, base_number in enumerate([1, 0]):  # the lower base overtakes nothing
+            update = create_update("a").replace(update_id=f"{index:032}", base_version=base_number)
+            batch = BatchRecord(batch_id=SequenceId(1, index), updates=(update,))
+            await state_store.record_batch(batch, {}, lambda: True)
+            await state_store.record_batch(VOID, {}, lambda: True)
+        return (await start_leader(store, 3)).list_pending_acceptances()
+
+    assert sorted(a.update.base_version for a in asyncio.run(scenario(MemoryStore()))) == [0, 1]

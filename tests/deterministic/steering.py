@@ -15,6 +15,7 @@ from blockfed.testing.history import events
 from blockfed.transport.leader import LeaderClient
 from tests.deterministic import masked, schedule
 from tests.deterministic.config import draw_config
+from tests.deterministic.evaluations import EvaluationProgram
 
 FINISH_COUNT = 3
 
@@ -29,7 +30,7 @@ def run_steering_schedule(seed, steer=None):
         )
         features = [name for name in masked.FEATURES if generator.random() < 0.25]
     return schedule.run_schedule(
-        seed, features, config=config, scenario=partial(_run_scenario, steer or _steer_study)
+        seed, features, config=config, scenario=partial(_run_scenario, steer or _steer_and_evaluate)
     )
 
 
@@ -37,8 +38,8 @@ async def set_finished(simulation, is_finished):
     leader = LeaderClient(simulation.node.network, simulation.cluster.replica_addresses)
     started_at, latest = simulation.scheduler.now, await leader.call(GET_LATEST, Empty())
     request = FinishRequest(is_finished=is_finished, after=latest.number)
-    while (number := (await leader.call(SET_FINISHED, request)).number) is None:
-        pass
+    while (number := (progress := await leader.call(SET_FINISHED, request)).number) is None:
+        request = request.replace(is_poll=progress.accepts_polls)
     assert bool(simulation.auditor.versions[number].manifest.finish_reason) == is_finished
     if is_finished:
         simulation.workload.record(events.Finish, events.OPERATOR, started_at, number=number)
@@ -52,6 +53,15 @@ async def _run_scenario(steer, simulation):
     await simulation.wait_for_progress()
     if mask_auditor:
         mask_auditor.check_hold_reasons()
+
+
+async def _steer_and_evaluate(simulation):
+    async def steer_study():
+        await _steer_study(simulation)
+        program.is_stopping = True
+
+    program = EvaluationProgram(simulation)
+    await run_all([steer_study(), program.run_requests()])
 
 
 async def _steer_study(simulation):

@@ -5,11 +5,12 @@ from unittest import mock
 
 import pytest
 
+from blockfed.protocol.study import SET_FINISHED, FinishRequest
 from blockfed.server.coordinator.state.state_store import StateStore
 from tests.deterministic.steering import run_steering_schedule, set_finished
 from tests.deterministic.test_accepted_updates import void_round
 from tests.deterministic.test_persistence import accept_all_sites, exit_sites
-from tests.deterministic.test_regressions import run_scenario
+from tests.deterministic.test_regressions import connect_operator, run_scenario
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -62,3 +63,34 @@ def test_finish_replays_exited_sites_and_survives_a_failover(is_masked):
         await simulation.wait_for_progress()
 
     run_scenario(scenario, is_masked=is_masked)
+
+
+def test_resume_takes_effect_although_a_round_has_committed_since_it_started():
+    async def scenario(simulation):
+        number, auditor = await accept_all_sites(simulation), simulation.auditor
+        simulation.injector.crash_node(simulation.workload.sites[0].node, 40)
+        await void_round(simulation)
+        operator = connect_operator(simulation)
+        request = FinishRequest(is_finished=True, after=number - 1)
+        await operator.call(SET_FINISHED, request)
+        await simulation.wait_until(lambda: auditor.state.latest.number >= number, "a commit")
+        assert auditor.state.finish_reason
+
+        while (
+            await operator.call(SET_FINISHED, request.replace(is_finished=False))
+        ).number is None:
+            pass
+
+        assert auditor.state.finish_reason is None
+
+    run_scenario(scenario)
+
+
+def test_outdated_best_versions_are_detected():
+    async def list_stored_versions(state_store):
+        return state_store.state.best_versions
+
+    with mock.patch.object(StateStore, "list_best_versions", list_stored_versions):
+        assert any(
+            "the best version" in "".join(run_steering_schedule(n).failures) for n in range(8)
+        )

@@ -86,8 +86,9 @@ def export_tensorboard(
     """Write the metrics, hyperparameters and each block's contributors and step for TensorBoard."""
     with Operator(directory) as operator:
         operator.get_status(timeout)  # before an earlier export is deleted
+        initial = operator.find_record(0, timeout)
         reader = SeriesReader(operator, first, by_site, timeout)
-        writer = TensorBoardWriter(output_directory)
+        writer = TensorBoardWriter(output_directory, initial.digest[:16] if initial else "0")
         print(f"Run `tensorboard --logdir={output_directory}`.", flush=True)
         _export_series(reader, writer.write_points, follow)
 

@@ -18,7 +18,7 @@ from pydantic import (
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
-from blockfed.model.hyperparameters import Hyperparameters
+from blockfed.model.hyperparameters import Hyperparameters, check_new_values
 from blockfed.model.metric_names import list_directions
 from blockfed.model.record import (
     OMIT_IF_EMPTY,
@@ -327,8 +327,10 @@ class FederationConfig(Settings):
 
 def parse_config(text: str) -> FederationConfig:
     try:
-        return FederationConfig.model_validate(tomllib.loads(text))
+        config = FederationConfig.model_validate(tomllib.loads(text))
     except ValidationError as error:
         raise ConfigurationError(describe_validation_error(error)) from None
     except (ValueError, RecursionError) as error:  # also a huge integer, or very deep nesting
         raise ConfigurationError(f"invalid TOML: {error}") from None
+    check_new_values({f"hyperparameters.{k}": v for k, v in config.hyperparameters.items()})
+    return config

@@ -22,6 +22,7 @@ from blockfed.model.best_versions import (
 )
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, ReportExclusion
+from blockfed.model.hyperparameters import check_new_values
 from blockfed.model.ledger import Action
 from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
@@ -219,6 +220,7 @@ class Operator(OperatorSession):
         self, values: Mapping[str, JsonValue], timeout: float | None = None
     ) -> Settings:
         """Like `blockfed config set`, with `values` by key. None restores a key's default."""
+        check_new_values(values)
         change = SettingsChange.model_construct(values=dict(values))  # the leader validates it
         return self.call(CHANGE_SETTINGS, change, timeout)
 
@@ -471,7 +473,7 @@ class Operator(OperatorSession):
             if is_finished and progress.awaited_sites and progress != previous:
                 message = "rounds continue until %s have resent their confirmed updates"
                 logger.warning(message, format_names(progress.awaited_sites))
-            previous = progress
+            request, previous = request.replace(is_poll=progress.accepts_polls), progress
         return progress.number
 
     async def _poll_progress(self, endpoint: Call[Request, Progress], request: Request) -> int:

@@ -4,7 +4,7 @@ from typing import Annotated
 
 from pydantic import StringConstraints
 
-from blockfed.model.record import Count, Record
+from blockfed.model.record import OMIT_IF_EMPTY, Count, Record
 from blockfed.protocol.rpc import Call, Empty, Role
 
 CLASS_NAME_PATTERN = r"^[A-Za-z_][A-Za-z0-9_]{0,63}$"
@@ -13,11 +13,13 @@ CLASS_NAME_PATTERN = r"^[A-Za-z_][A-Za-z0-9_]{0,63}$"
 class FinishRequest(Record):
     is_finished: bool
     after: Count  # the latest version that the operator saw, which identifies a retry
+    is_poll: Annotated[bool, OMIT_IF_EMPTY] = False  # it changes nothing; from feature level 5
 
 
 class FinishProgress(Record):
     number: int | None = None  # of the resulting version; None: not done yet, so ask again
     awaited_sites: tuple[str, ...] = ()  # whose confirmed updates delay the final version
+    accepts_polls: bool = False  # every leader supports `is_poll`
 
 
 class ErrorReport(Record):

@@ -1,5 +1,6 @@
 """The tables of each site's evaluation."""
 
+import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 
@@ -16,7 +17,10 @@ def print_site_results(
     direction: str | None = None,
     as_json: bool = False,
 ) -> None:
-    """Print a table for each metric, with a column for each version in `results`."""
+    """Print a table for each metric, with a column for each version in `results`.
+
+    The sites are ranked by the newest version among those with the most reports.
+    """
     tables: dict[str, dict[str, dict[int, SiteResult]]] = defaultdict(lambda: defaultdict(dict))
     items = [
         (number, result)
@@ -36,7 +40,11 @@ def print_site_results(
     for name, table in sorted(tables.items()):
         sign = {"max": 1, "min": -1, None: list_directions(name)[0]}[direction]
         numbers = sorted({number for row in table.values() for number in row})
-        scores = {site: sign * row[max(row)].value for site, row in table.items()}
+        # Values of different versions are not comparable.
+        number = max(numbers, key=lambda n: (sum(n in row for row in table.values()), n))
+        scores = {
+            s: sign * row[number].value if number in row else math.inf for s, row in table.items()
+        }
         print_table(
             (name, *(f"version {number}" for number in numbers), "examples"),
             (

@@ -14,6 +14,7 @@ Each key has a JSON value:
 - `observations/`: The dashboard's data
 """
 
+import json
 from collections.abc import Container, Iterable
 from typing import Annotated, Literal, Self
 
@@ -24,6 +25,7 @@ from blockfed.model.codec import Encoding
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.evaluation_changes import EvaluationChanges
+from blockfed.model.hyperparameters import list_unreadable_keys
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.manifest import FinishReason, Manifest, VersionId
@@ -50,6 +52,7 @@ REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
 ACTION_PREFIX = "actions/"  # + round number/sequence: Action
 EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number/index: EvaluationReport
 ACCEPTANCE_PREFIX = "acceptances/"  # + site, and from feature level 4 "/" + base: Acceptance
+FURTHER_ACCEPTANCE_PREFIX = "further-acceptances/"  # + site/base: Acceptance, at feature level 3
 MULTIPLIER_PREFIX = "multipliers/"  # + site: MultiplierHistory
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
 BUDGET_PREFIX = "budgets/"  # + site, and "/" + index for each further page: Charges
@@ -185,6 +188,7 @@ class ClusterState(_StateHeader):
     @classmethod
     def decode(cls, content: bytes | str) -> Self:
         """Refuse a later release's state, whose new fields this release would erase or ignore."""
+        content = _remove_unreadable_hyperparameters(content)
         if (level := _StateHeader.decode_tolerantly(content).feature_level) > PROTOCOL_VERSION:
             raise ConfigurationError(
                 f"the cluster's state has feature level {level}, but blockfed {RELEASE} supports "
@@ -354,6 +358,19 @@ class ClusterState(_StateHeader):
     def _first_number_after_loss(self) -> int:
         """Neither that version nor its parent has a lost number."""
         return self.lost_versions[-1][1] + 2 if self.lost_versions else 0
+
+
+def _remove_unreadable_hyperparameters(content: bytes | str) -> bytes | str:
+    """Let a cluster start again after release 0.4.0 has stored a too deeply nested value."""
+    if '"hyperparameters"' not in (
+        text := content if isinstance(content, str) else content.decode()
+    ):
+        return content
+    document = json.loads(text)
+    table = document["settings"].get("hyperparameters", {})
+    for name in (names := list_unreadable_keys(table)):
+        del table[name]
+    return json.dumps(document) if names else content
 
 
 def _select_days(days: Iterable[int], now: float, count: int) -> list[int]:

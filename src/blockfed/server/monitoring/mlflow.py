@@ -33,11 +33,24 @@ def open_mlflow_run(
     from mlflow import MlflowClient, MlflowException
     from mlflow.entities import Metric
 
+    keys: dict[str, str] = {}  # by tag
+
+    def select_key(tag: str) -> str:
+        """A file store uses a key as a path, so no key may be the directory of another."""
+        if tag not in keys:
+            key = escape_tag(tag)
+            if any(key.startswith(f"{k}/") or k.startswith(f"{key}/") for k in keys.values()):
+                section, _, name = key.partition("/")
+                key = f"{section}/{name.replace('/', '_x2f_')}"[: MAX_KEY_LENGTH - 17]
+                key += f"-{compute_digest(tag.encode())[:16]}"
+            keys[tag] = key
+        return keys[tag]
+
     def write_points(points: Iterable[Point]) -> None:
         # Not the version's time: of two values at one step, MLflow takes the later one.
         metrics, timestamp = defaultdict(list), time.time_ns() // 1_000_000
         for site, tag, number, value, _ in points:
-            metrics[site].append(Metric(escape_tag(tag), float(value), timestamp, number))
+            metrics[site].append(Metric(select_key(tag), float(value), timestamp, number))
         for site, batch in metrics.items():
             if site not in run_ids:
                 tags = {"mlflow.parentRunId": run_ids[""]}

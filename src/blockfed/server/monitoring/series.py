@@ -1,14 +1,16 @@
 """A federation's scalars by version and by site, for an experiment tracker."""
 
+import math
+import sys
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, ReportExclusion, Summaries
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.version import VersionRecord
 from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION_OVERVIEW
+from blockfed.protocol.evaluation import GET_EVALUATION_OVERVIEW, EvaluationOverview
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.rpc import Empty
 
@@ -23,6 +25,12 @@ class Point(NamedTuple):
     created_at: float  # of the version, in Unix time
 
 
+class _Mean(NamedTuple):
+    value: float = math.nan
+    example_count: int = 0
+    omitted_count: int = 0  # of the reports with an impossible score or an implausible count
+
+
 class SeriesReader:
     """After an error, the next `read_points` continues without a gap or a repetition."""
 
@@ -34,9 +42,10 @@ class SeriesReader:
         self._next_number = first_number
         self._new_values: _Series = defaultdict(dict)
         self._written_values: _Series = defaultdict(dict)
-        self._leader_means: dict[int, Summaries] = {}
-        self._outdated_numbers: set[int] = set()  # whose means in the ledgers no longer apply
-        self._exclusions: set[ReportExclusion] = set()
+        self._means: dict[int, dict[str, _Mean]] = {}  # by version, as last read
+        self._evaluated_numbers: set[int] = set()  # by the ledgers
+        self._final_numbers: set[int] = set()  # whose means change only with `_revision`
+        self._revision = ""
 
     def read_points(self) -> Iterator[list[Point]]:
         """Yield batches of what is new. A changed evaluation repeats its series from there on."""
@@ -48,8 +57,7 @@ class SeriesReader:
             )
             if record:
                 yield self._read_record(record)
-        if status.feature_level >= 4:
-            self._read_current_evaluations(status)
+        self._read_evaluations(status)
         while self._new_values:
             key, values = self._new_values.popitem()
             written = self._written_values[key]
@@ -70,47 +78,39 @@ class SeriesReader:
             scalars["", f"contributors/{name}"] = health.contributor_count
             scalars["", f"step_norm/{name}"] = health.step_norm
         for name, setting in manifest.hyperparameters.items():
-            if isinstance(setting, int | float):
+            if isinstance(setting, int | float) and abs(setting) <= sys.float_info.max:
                 scalars["", f"hyperparameters/{name}"] = setting
         for update in ledger.updates if self._by_site else ():
             scalars |= {(update.site, f"metrics/{k}"): v for k, v in update.metrics.items()}
-        for number, summaries in ledger.evaluations.summaries.items():
-            if number not in self._leader_means:
-                self._add_means(number, summaries)
         for report in ledger.evaluations.reports:
-            if (number := report.version_number) not in ledger.evaluations.summaries or (
-                number in self._leader_means
-            ):
-                self._outdated_numbers.add(number)
+            self._evaluated_numbers.add(number := report.version_number)
             for name, value in report.metrics.items() if self._by_site else ():
                 self._new_values[report.site, f"evaluation/{name}"][number] = value
         return [Point(*key, manifest.number, x, manifest.created_at) for key, x in scalars.items()]
 
-    def _read_current_evaluations(self, status: ClusterStatus) -> None:
-        """No ledger has an exclusion's effect, or the reports on a study's final version."""
-        operator, timeout = self._operator, self._timeout
-        for item in self._exclusions.symmetric_difference(status.report_exclusions):
-            self._outdated_numbers.update(range(item.first_version, item.last_version + 1))
-        self._exclusions = set(status.report_exclusions)
-        means = operator.call(GET_EVALUATION_OVERVIEW, Empty(), timeout).summaries
-        for number in sorted(self._outdated_numbers.union(means) & self.created_times.keys()):
-            summaries = (
-                means[number] if number in means else operator.get_evaluation(number, timeout)
-            )
-            is_recent = number + MAX_REPORT_DELAY_ROUNDS > status.latest.number
-            if summaries != self._leader_means.get(number):
-                if (
-                    self._by_site
-                    and summaries
-                    and (is_recent or number in status.requested_versions)
-                ):
+    def _read_evaluations(self, status: ClusterStatus) -> None:
+        """Ask the leader, because a ledger's means lack later revocations and exclusions."""
+        operator, timeout, overview = self._operator, self._timeout, EvaluationOverview()
+        if status.feature_level >= 4:
+            overview = operator.call(GET_EVALUATION_OVERVIEW, Empty(), timeout)
+        if overview.revision != self._revision:
+            self._revision, self._final_numbers = overview.revision, set()
+        recent_numbers = range(status.latest.number + 1)[-MAX_REPORT_DELAY_ROUNDS:]
+        numbers = self._evaluated_numbers.union(overview.summaries) - self._final_numbers
+        for number in sorted(numbers & self.created_times.keys()):
+            if (summaries := overview.summaries.get(number)) is None:
+                summaries = operator.get_evaluation(number, timeout)
+            is_open = number in recent_numbers or number in status.requested_versions
+            means = {
+                name: _Mean(s.mean, s.example_count, s.omitted_site_count + len(s.outlier_sites))
+                for name, s in summaries.items()
+            }
+            if means != self._means.get(number, {}):
+                if self._by_site and summaries and is_open and status.feature_level >= 4:
                     self._read_site_results(number)
-                self._leader_means[number] = summaries
-                for (site, _), values in self._new_values.items():
-                    if not site:
-                        values.pop(number, None)
-                self._add_means(number, summaries)
-            self._outdated_numbers.discard(number)
+                self._add_means(number, means)
+            if not (is_open or number in overview.summaries):
+                self._final_numbers.add(number)
 
     def _read_site_results(self, number: int) -> None:
         try:
@@ -120,7 +120,12 @@ class SeriesReader:
             if error.code is not ErrorCode.NOT_FOUND:  # `find_record` has warned of the lost ledger
                 raise
 
-    def _add_means(self, number: int, summaries: Summaries) -> None:
-        for name, summary in summaries.items():
-            self._new_values["", f"evaluation/{name}"][number] = summary.mean
-            self._new_values["", f"evaluation_examples/{name}"][number] = summary.example_count
+    def _add_means(self, number: int, means: dict[str, _Mean]) -> None:
+        """A tracker cannot delete a value, so NaN replaces a mean whose reports no longer count."""
+        old_means, self._means[number] = self._means.get(number, {}), means
+        for name in old_means.keys() | means.keys():
+            mean = means.get(name, _Mean())
+            self._new_values["", f"evaluation/{name}"][number] = mean.value
+            self._new_values["", f"evaluation_examples/{name}"][number] = mean.example_count
+            if mean.omitted_count or old_means.get(name, _Mean()).omitted_count:
+                self._new_values["", f"evaluation_omissions/{name}"][number] = mean.omitted_count

@@ -1,7 +1,9 @@
 """The handlers for pauses, pins, settings, the audit log and snapshots."""
 
 from blockfed.concurrency import run_to_completion
+from blockfed.errors import ConfigurationError
 from blockfed.model.config import Settings, list_modalities
+from blockfed.model.hyperparameters import check_new_values
 from blockfed.protocol.control import (
     PauseRequest,
     PinRequest,
@@ -34,6 +36,7 @@ TRANSIENT_KEY_PREFIXES = (
     keys.PLACEMENT_PREFIX,
     keys.BATCH_PREFIX,
     keys.ACCEPTANCE_PREFIX,
+    keys.FURTHER_ACCEPTANCE_PREFIX,
     keys.MULTIPLIER_PREFIX,
     keys.PERSISTED_PREFIX,
     keys.ACTION_PREFIX,
@@ -69,6 +72,10 @@ async def set_pinned(context: LeaderContext, peer: Peer, request: PinRequest) ->
 
 async def change_settings(context: LeaderContext, peer: Peer, request: SettingsChange) -> Settings:
     """Apply the change to the open round too. Its deadline moves with the round's duration."""
+    try:
+        check_new_values(request.values)
+    except ConfigurationError as error:
+        raise RequestError(ErrorCode.BAD_REQUEST, str(error)) from None
     known_modalities = list_modalities(context.layout.schema.blocks)
     action = build_action(peer, "config set", values=request.values)
 

@@ -20,12 +20,18 @@ SITE_ERROR_SECONDS = 7 * 86_400
 async def set_finished(
     context: LeaderContext, peer: Peer, request: FinishRequest
 ) -> FinishProgress:
-    """Request the change, unless a version since the operator first asked already has it."""
-    store = context.state_store
+    """Apply the command, unless the request only polls, and return the resulting version."""
+    store, command = context.state_store, FINISH_COMMAND if request.is_finished else RESUME_COMMAND
+    await context.confirm_leadership()
+    old_state = store.state
+    if (number := await _find_transition(store, request)) is not None:
+        return FinishProgress(number=number)
+    is_applied = request.is_poll
 
     def change_study(state: ClusterState) -> ClusterState:
+        nonlocal is_applied
         state.require_feature_level(4, f"`{command}`")
-        if state.latest != latest:
+        if state.latest != old_state.latest:  # that version may be the result of an earlier attempt
             return state
         spent_budget = find_spent_budget(state, store.round.parent.manifest.round_count)
         if spent_budget and not request.is_finished:
@@ -34,22 +40,53 @@ async def set_finished(
                 "config set`, or set it to default"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        is_applied = True
         return state.set_finished(request.is_finished)
 
-    await context.confirm_leadership()
-    latest, is_settled = store.state.latest, bool(get_finish_reason(store)) == request.is_finished
-    for number in range(request.after + (not is_settled), latest.number + 1):
-        manifest = (await store.history.read_version(number)).manifest
-        if bool(manifest.finish_reason) == request.is_finished:
-            return FinishProgress(number=number)
-    command = FINISH_COMMAND if request.is_finished else RESUME_COMMAND
-    await store.change_state(change_study, build_action(peer, command))
-    context.scheduler_signal.notify()
-    if bool(store.round.parent.manifest.finish_reason) != request.is_finished:
+    if not request.is_poll:
+        await store.change_state(change_study, build_action(peer, command))
+        context.scheduler_signal.notify()
+    if not is_applied:
+        return FinishProgress()
+    if store.state.latest == old_state.latest:
+        is_final = bool(store.round.parent.manifest.finish_reason)
+        if is_final == bool(get_finish_reason(store)) == request.is_finished:
+            return FinishProgress(number=store.state.latest.number)
+        _check_still_pending(store, request)
+    if store.state is old_state:  # a change is acknowledged at once, so that it is not repeated
         await context.version_signal.wait_until(
-            lambda: store.state.latest != latest or context.leadership.is_lost, POLL_SECONDS
+            lambda: store.state.latest != old_state.latest or context.leadership.is_lost,
+            POLL_SECONDS,
         )
-    return FinishProgress(awaited_sites=tuple(store.list_awaited_sites()))
+    return FinishProgress(
+        awaited_sites=tuple(store.list_awaited_sites()),
+        accepts_polls=store.state.feature_level >= 5,
+    )
+
+
+async def _find_transition(store: StateStore, request: FinishRequest) -> int | None:
+    """Return the first version since the operator asked that has finished or resumed the study."""
+    was_final = None
+    for number in range(request.after, store.state.latest.number + 1):
+        is_final = bool((await store.history.read_version(number)).manifest.finish_reason)
+        if is_final == request.is_finished and was_final == (not is_final):
+            return number
+        was_final = is_final
+    return None
+
+
+def _check_still_pending(store: StateStore, request: FinishRequest) -> None:
+    """Raise if a later command prevents the commit that `request` waits for."""
+    if bool(get_finish_reason(store)) != request.is_finished:
+        detail = "the study was finished again before it resumed"
+        if request.is_finished:
+            detail = f"`{RESUME_COMMAND}` has cancelled the finish"
+    elif store.state.is_paused:
+        verb = "finishes" if request.is_finished else "resumes"
+        detail = f"the rounds were paused; the study {verb} after `blockfed round resume`"
+    else:
+        return
+    raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
 async def report_error(context: LeaderContext, peer: Peer, request: ErrorReport) -> Empty:

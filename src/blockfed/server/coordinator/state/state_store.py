@@ -22,14 +22,21 @@ from blockfed.concurrency import run_all, run_to_completion
 from blockfed.model.config import MAX_STALENESS_LIMIT, EncodingSettings, SecureAggregationConfig
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
-from blockfed.model.ledger import Action
+from blockfed.model.ledger import Action, Ledger
 from blockfed.model.record import Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.budget import Charges
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.masks import MaskLimits
 from blockfed.protocol.membership import SiteRecord, SiteState
-from blockfed.protocol.sites import Declaration, Refusal, UpdateState, UpdateStatus, select_refusal
+from blockfed.protocol.sites import (
+    Declaration,
+    Refusal,
+    UpdateState,
+    UpdateStatus,
+    build_refusal,
+    select_refusal,
+)
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator import records as keys
 from blockfed.server.coordinator.records import (
@@ -46,7 +53,7 @@ from blockfed.server.coordinator.rules.round import OpenRound
 from blockfed.server.coordinator.rules.uploads import MAX_BATCH_UPDATES
 from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
 from blockfed.server.coordinator.state.agreements import AgreementTable
-from blockfed.server.coordinator.state.audit import list_new_actions
+from blockfed.server.coordinator.state.audit import check_readable, decode_action, list_new_actions
 from blockfed.server.coordinator.state.charges import store_charges
 from blockfed.server.coordinator.state.evaluations import Comparison, EvaluationHistory
 from blockfed.server.coordinator.state.history import VersionHistory, find_outcome
@@ -180,7 +187,7 @@ class StateStore:
             key.removeprefix(keys.MULTIPLIER_PREFIX): MultiplierHistory.decode(value)
             for key, value in values[keys.MULTIPLIER_PREFIX].items()
         }
-        actions = map(Action.decode, values[keys.ACTION_PREFIX].values())
+        actions = map(decode_action, values[keys.ACTION_PREFIX].values())
         state_store.actions = list_new_actions(open_round.parent.ledger, actions)
         report_values = values[keys.EVALUATION_PREFIX].values()
         reports = map(EvaluationReport.decode, report_values)
@@ -289,7 +296,11 @@ class StateStore:
     def list_awaited_sites(self) -> list[str]:
         """Return the sites with an accepted or persisted update that the open round lacks."""
         members = self.updates.members
-        sites = {acceptance.update.site for acceptance in self.list_pending_acceptances()}
+        sites = {
+            update.site
+            for update, acceptance in self.updates.voided.items()
+            if not update.is_withdrawn and self.is_acceptance_pending(acceptance)
+        }
         return sorted(
             sites.union(
                 update.site
@@ -441,6 +452,7 @@ class StateStore:
     @serialize_requests
     async def save_sites(self, build: Callable[[], Sequence[SiteRecord]], action: Action) -> None:
         """Store the records from `build`, which may raise. A retry is not logged again."""
+        await self._refuse_revoked_updates()  # before their site can enroll again
         if not (sites := [site for site in build() if self.registry.get(site.name) != site]):
             return
         state, puts = self.state, {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
@@ -580,11 +592,13 @@ class StateStore:
         values = await _read_prefixes(
             store,
             keys.ACCEPTANCE_PREFIX,
+            keys.FURTHER_ACCEPTANCE_PREFIX,
             keys.BATCH_PREFIX,
             keys.REFUSAL_PREFIX,
             keys.PERSISTED_PREFIX,
         )
-        for key, value in values[keys.ACCEPTANCE_PREFIX].items():
+        acceptance_values = values[keys.FURTHER_ACCEPTANCE_PREFIX] | values[keys.ACCEPTANCE_PREFIX]
+        for key, value in acceptance_values.items():
             record = self._stored_acceptances[key] = Acceptance.decode(value)
             update = self.updates.get_update(record.update.site, record.update.update_id)
             self.updates.apply_event(update, Event.RESTORE, record)
@@ -614,10 +628,14 @@ class StateStore:
     ) -> ClusterState:
         """Give each voided update its own key, before the write of `state` deletes the batches."""
         is_level_3 = state.feature_level < 4  # release 0.3.1 reads one key for each site
-        acceptances, changed = {}, {}
+        acceptances, changed = dict[str, Acceptance](), {}
         for record in (*self.list_pending_acceptances(), *(voided_members or ())):
             suffix = "" if is_level_3 else f"/{record.update.base_version}"
-            acceptances[keys.ACCEPTANCE_PREFIX + record.update.site + suffix] = record
+            key = keys.ACCEPTANCE_PREFIX + record.update.site + suffix
+            if is_level_3 and (other := acceptances.get(key)):
+                name = f"{other.update.site}/{other.update.base_version}"
+                acceptances[keys.FURTHER_ACCEPTANCE_PREFIX + name] = other
+            acceptances[key] = record
         for key, record in acceptances.items():
             if self._stored_acceptances.get(key) is not record:
                 mask = "0" * len(record.update.example_counts) * is_level_3
@@ -634,6 +652,7 @@ class StateStore:
         """Store `puts` and log `action`, atomically."""
         if action:
             action = action.replace(sequence=self.action_count)
+            check_readable(Ledger(actions=(action,)), action.command)
             puts[f"{keys.ACTION_PREFIX}{self.round.number}/{action.sequence}"] = action.encode()
         if await self._leadership.write_transaction(Transaction(puts=puts)) and action:
             self.actions.append(action)
@@ -641,6 +660,8 @@ class StateStore:
     async def _save_state(self, state: ClusterState, action: Action | None = None) -> None:
         # Python takes the hyperparameters 1, 1.0 and true for equal.
         if state != self.state or state.settings.encode() != self.state.settings.encode():
+            if action:
+                check_readable(state, action.command)
             await self._write_values({keys.STATE_KEY: state.encode()}, action)
             self.state = state
 
@@ -685,8 +706,19 @@ class StateStore:
             and site.weight_multiplier < old_site.weight_multiplier
         }
 
+    async def _refuse_revoked_updates(self) -> None:
+        """Store the outcome of a revoked key's voided updates, before they expire."""
+        table, revoked_ids = self.updates, set(self.state.revoked_credentials)
+        updates = [u for u, record in table.voided.items() if record.credential_id in revoked_ids]
+        if updates:
+            refusal = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked")
+            records = self._build_refusals({(u.site, u.update_id): refusal for u in updates})
+            await self._write_records(records)
+            table.refuse_updates(records.values())
+
     async def _expire_records(self) -> None:
         """A refusal expires once the update's base is stale under any configuration."""
+        await self._refuse_revoked_updates()
         oldest_number, table = self.state.latest.number - MAX_STALENESS_LIMIT, self.updates
         expired = [u for u, record in table.refusals.items() if record.round_number < oldest_number]
         await self._delete_keys([table.refusals[update].key for update in expired])
