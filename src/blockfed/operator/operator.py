@@ -249,6 +249,7 @@ class Operator(OperatorSession):
         """Close the open round now, and return its version's number once it is committed."""
 
         async def request_close() -> int:
+            await self._repeat_revocations()
             latest = await self._leader.call(operators.GET_LATEST, Empty())
             return await self._poll_progress(
                 operators.CLOSE_ROUND, VersionNumber(number=latest.number + 1)
@@ -467,6 +468,7 @@ class Operator(OperatorSession):
                     await report_renewals(self._leader, [directory])
 
     async def _set_finished(self, is_finished: bool) -> int:
+        await self._repeat_revocations()
         latest = await self._leader.call(operators.GET_LATEST, Empty())
         request, previous = FinishRequest(is_finished=is_finished, after=latest.number), None
         while (progress := await self._leader.call(SET_FINISHED, request)).number is None:
