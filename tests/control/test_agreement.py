@@ -88,6 +88,8 @@ def test_site_is_named_but_still_counted(cluster):
     [alert] = list_alerts(cluster)
     assert "site flipped disagree" in alert
     assert "site flipped disagree" in render_dashboard(cluster)
+    view = cluster.operator.call(GET_DASHBOARD, SiteFilter(state="needs attention"), TIMEOUT)
+    assert view.regions["sites"].count("Its updates disagree") == 1
     assert run_command(cluster, "audit", "agreement").splitlines()[1].startswith("flipped")
     assert "flipped" in cluster.operator.get_record(3, TIMEOUT).ledger.updates_by_site
     assert any(

@@ -4,6 +4,7 @@ import pytest
 
 from blockfed.server.dashboard import history
 from blockfed.server.dashboard.history import Curve, VersionSummary, build_curves, select_numbers
+from blockfed.server.dashboard.rendering import format_difference
 
 
 @pytest.mark.parametrize("latest_number", [1, 127, 128, 1000, 500_000])
@@ -28,15 +29,16 @@ def test_curve_coordinates(values, expected_coordinates):
     assert Curve("loss", values).compute_coordinates(5) == expected_coordinates
 
 
-def test_an_evaluation_is_drawn_at_its_version_with_the_latest_mean():
-    summaries = [
-        VersionSummary(2, 1, {}, {}, {1: {"auc": 0.5}}),
-        VersionSummary(3, 1, {}, {}, {1: {"auc": 0.7}, 0: {"auc": 0.4}}),
-    ]
+def test_axis_labels_differ():
+    curve = Curve("loss", {1: 0.123451, 2: 0.123455})
 
-    (curve,) = build_curves(summaries)
+    assert len(set(map(curve.format_value, curve.values.values()))) == 2
 
-    assert (curve.name, list(curve.values.items())) == ("auc (evaluation)", [(0, 0.4), (1, 0.7)])
+
+def test_long_hyperparameters_show_their_difference():
+    old, new = "a" * 500 + "1", "a" * 500 + "2"
+
+    assert [format_difference(*pair)[-2:] for pair in [(old, new), (new, old)]] == ["a1", "a2"]
 
 
 def test_many_one_time_metrics_do_not_displace_a_regular_one():

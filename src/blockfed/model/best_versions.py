@@ -57,10 +57,12 @@ def group_by_metric(summaries: Mapping[int, Summaries]) -> dict[str, MetricSerie
 
 
 def get_series(summaries: Mapping[int, Summaries], metric_name: str) -> MetricSeries:
-    if metric_name not in (series := group_by_metric(summaries)):
-        detail = f"the metrics are {format_names(series)}" if series else "sites reported none"
+    series = {n: s[metric_name] for n, s in sorted(summaries.items()) if metric_name in s}
+    if not series:
+        names = group_by_metric(summaries)
+        detail = f"the metrics are {format_names(names)}" if names else "sites reported none"
         raise ConfigurationError(f"found no evaluation of metric {metric_name!r}; {detail}")
-    return series[metric_name]
+    return series
 
 
 def select_comparable(series: MetricSeries) -> MetricSeries:

@@ -124,6 +124,12 @@ class Ledger(Record):
     def last_round_health(self) -> dict[str, BlockHealth]:
         return self.blocks or self.earlier_holds
 
+    @property
+    def is_empty_round(self) -> bool:
+        """Whether the round neither counted an update nor lost one."""
+        reasons = {health.hold_reason for health in self.blocks.values()}
+        return not self.updates and reasons <= {HoldReason.TOO_FEW_CONTRIBUTORS, HoldReason.FROZEN}
+
     def build_successor(self, *, keep_holds: bool) -> Self:
         """Return the guard's state and the counted bases, from which every next ledger starts.
 

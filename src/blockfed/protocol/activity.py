@@ -44,6 +44,7 @@ class SiteActivity(Record):
     contributions: tuple[Contribution, ...] = ()
     release: str | None = None
     telemetry: Telemetry = Telemetry()
+    disagreeing_block: str | None = None  # with an alert for its agreement: the worst block
 
 
 class SiteActivities(Record):

@@ -1,16 +1,17 @@
 """A bounded sample of the committed versions, and the learning curves drawn from it."""
 
 import itertools
+import json
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
-from blockfed.model.evaluation import ReportExclusion, Summaries
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import format_names
 from blockfed.protocol.activity import SiteActivities
+from blockfed.server.dashboard.results import MetricResults
 from blockfed.server.replica.history import History
 
 RECENT_VERSION_COUNT = 30
@@ -25,9 +26,8 @@ class VersionSummary:
     update_count: int
     blocks: dict[str, BlockHealth]
     metrics: dict[str, float]
-    evaluations: dict[int, dict[str, float]] = field(default_factory=dict)  # by evaluated version
     rollback_of: int | None = None
-    is_round: bool = True  # False for a rollback or a model extension
+    is_round: bool = True  # False for a rollback, an extension, or an empty finish or resumption
     hyperparameters: Mapping[str, object] = field(default_factory=dict)
     round_counts: dict[str, int] = field(default_factory=dict)  # by block
 
@@ -44,6 +44,19 @@ class Mark(NamedTuple):
 class Curve:
     name: str
     values: dict[int, float]  # by version number, ascending
+    notes: dict[int, str] = field(default_factory=dict)  # by version: its marks
+    # The versions that are not on the line, because they are rolled back or have few sites.
+    detached_numbers: frozenset[int] = frozenset()
+
+    @property
+    def line_numbers(self) -> list[int]:
+        return [number for number in self.values if number not in self.detached_numbers]
+
+    def format_value(self, value: float) -> str:
+        """Use enough digits to tell both ends of the axis apart."""
+        low, high = min(self.values.values()), max(self.values.values())
+        digits = next((n for n in range(4, 18) if f"{low:.{n}g}" != f"{high:.{n}g}"), 4)
+        return f"{value:.{digits}g}"
 
     def compute_coordinates(self, latest_number: int) -> list[tuple[float, float]]:
         """All curves share one horizontal axis, from version 0 to `latest_number`."""
@@ -75,18 +88,13 @@ class VersionSampler:
         if not records:
             return None
         manifest, ledger = records[0].manifest, records[0].ledger
-        evaluations = {
-            evaluated_number: {name: summary.mean for name, summary in summaries.items()}
-            for evaluated_number, summaries in ledger.evaluations.summaries.items()
-        }
         return VersionSummary(
             number,
             len(ledger.updates),
             ledger.blocks,
             ledger.metrics,
-            evaluations,
             manifest.rollback_of,
-            is_round=manifest.rollback_of is None and not manifest.new_extension,
+            is_round=bool(ledger.blocks),
             hyperparameters=manifest.hyperparameters,
             round_counts={name: entry.round_count for name, entry in manifest.blocks.items()},
         )
@@ -100,26 +108,19 @@ def select_numbers(latest_number: int) -> list[int]:
 
 
 def build_curves(
-    summaries: Sequence[VersionSummary],
-    current: Mapping[int, Summaries] | None = None,
-    exclusions: Sequence[ReportExclusion] = (),
+    summaries: Sequence[VersionSummary], results: Mapping[str, MetricResults] = {}
 ) -> list[Curve]:
-    """The leader's `current` means replace the ledgers', which include every excluded report."""
-    evaluations: dict[int, dict[str, float]] = {}
     values: dict[str, dict[int, float]] = defaultdict(dict)
     for summary in summaries:
         for name, value in summary.metrics.items():
             values[name][summary.number] = value
-        evaluations |= summary.evaluations  # a later ledger has more reports
-    for number, means in evaluations.items():
-        metrics = {exclusion.metric for exclusion in exclusions if exclusion.has_version(number)}
-        evaluations[number] = {k: v for k, v in means.items() if metrics.isdisjoint((k, None))}
-    for number, metric_summaries in (current or {}).items():
-        evaluations[number] = {name: item.mean for name, item in metric_summaries.items()}
-    for number, means in evaluations.items():
-        for name, value in means.items():
-            values[f"{name} (evaluation)"][number] = value
-    return [Curve(name, dict(sorted(values[name].items()))) for name in sorted(values)]
+    curves = [Curve(name, series) for name, series in values.items()]
+    for name, (rows, _) in results.items():
+        means = {row.version_number: row.mean for row in rows}
+        notes = {r.version_number: replace(r, is_retained=True).format_marks() for r in rows}
+        detached = (row.version_number for row in rows if row.is_discarded or not row.is_comparable)
+        curves.append(Curve(f"{name} (evaluation)", means, notes, frozenset(detached)))
+    return sorted(curves, key=lambda curve: curve.name)
 
 
 def select_curves(curves: Sequence[Curve]) -> tuple[list[Curve], list[str]]:
@@ -140,7 +141,10 @@ def list_marks(
     for number, blocks in activities.extensions.items():
         marks.append(Mark(number, "extension", f"extended with {format_names(blocks, 3)}"))
     for previous, summary in itertools.pairwise(summaries):
-        old, new = previous.hyperparameters, summary.hyperparameters
+        old, new = (  # as JSON, because Python takes 1, 1.0 and true for equal
+            {key: json.dumps(value) for key, value in item.hyperparameters.items()}
+            for item in (previous, summary)
+        )
         if keys := [key for key in {**old, **new} if old.get(key) != new.get(key)]:
             since = f" since version {previous.number}" * (summary.number > previous.number + 1)
             description = f"changed {format_names(keys, 3)}{since}"

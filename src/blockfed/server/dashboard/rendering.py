@@ -5,10 +5,12 @@ import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from functools import partial
+from itertools import takewhile
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
-from blockfed.model.evaluation import Summaries
+from blockfed.model.evaluation import Summaries, format_site_values
+from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.activity import DashboardView, SiteActivities, SiteFilter
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.replicas import ReplicaStatus
@@ -21,7 +23,7 @@ from blockfed.server.dashboard.history import (
     list_marks,
     select_curves,
 )
-from blockfed.server.dashboard.results import build_result_rows
+from blockfed.server.dashboard.results import build_results
 from blockfed.server.dashboard.sites import NEEDS_ATTENTION, SITE_STATES, build_rows, select_page
 
 REGIONS = (
@@ -36,6 +38,7 @@ REGIONS = (
     "replicas",
     "workers",
 )
+MAX_VALUE_LENGTH = 200  # of a hyperparameter
 OUTAGE_ALERT = "No leader answers, so nothing commits. Only the replicas' table is current."
 
 
@@ -47,7 +50,8 @@ class Overview:
         status: ClusterStatus,
         activities: SiteActivities,
         summaries: Sequence[VersionSummary],
-        means: Mapping[int, Summaries] | None = None,
+        means: Mapping[int, Summaries] = {},
+        old_means: Mapping[int, Summaries] = {},
     ) -> None:
         latest_number = status.latest.number
         rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
@@ -58,9 +62,9 @@ class Overview:
         )
         state_counts = Counter(row.state for row in self._rows)
         update_counts = {summary.number: float(summary.update_count) for summary in rounds}
-        curves, omitted_names = select_curves(
-            build_curves(summaries, means, status.report_exclusions)
-        )
+        rollbacks = RollbackIndex(last_number=latest_number, sources=activities.rollbacks)
+        results = build_results(status, status.rollbacks or rollbacks, means, old_means)
+        curves, omitted_names = select_curves(build_curves(summaries, results))
         self._context = {
             "status": status,
             "replicas": status.replicas,
@@ -69,7 +73,7 @@ class Overview:
             "round_count": len(recent_rounds),
             "state_counts": {state: state_counts[state] for state in SITE_STATES},
             "attention_count": sum(row.needs_attention for row in self._rows),
-            "results": build_result_rows(status, means or {}),
+            "results": results,
             "latest": summaries[-1] if summaries else None,
             "omitted_curve_names": omitted_names,
             "curves": curves + ([Curve("Sites counted", update_counts)] if rounds else []),
@@ -109,6 +113,14 @@ def format_count(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
+def format_difference(text: str, other_text: str) -> str:
+    """Shorten `text` to a part that includes its first difference from `other_text`."""
+    index = sum(takewhile(bool, map(str.__eq__, text, other_text)))
+    start = index - MAX_VALUE_LENGTH // 2 if text != other_text and index >= MAX_VALUE_LENGTH else 0
+    end = start + MAX_VALUE_LENGTH
+    return "…" * (start > 0) + text[start:end] + "…" * (end < len(text))
+
+
 def _render_regions(names: Sequence[str], context: Mapping[str, object]) -> dict[str, str]:
     return {name: _environment.get_template(f"{name}.html").render(context) for name in names}
 
@@ -121,5 +133,6 @@ _environment = Environment(
     lstrip_blocks=True,
 )
 _environment.filters.update(duration=format_duration, bit_rate=format_bit_rate, plural=format_count)
+_environment.filters.update(difference=format_difference, site_values=format_site_values, zip=zip)
 _environment.filters["json"] = partial(json.dumps, ensure_ascii=False)
 _environment.globals["NEEDS_ATTENTION"] = NEEDS_ATTENTION

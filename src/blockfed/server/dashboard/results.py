@@ -1,27 +1,74 @@
-"""Each metric's newest result with its worst site."""
+"""Each metric's results, with the figures and marks of `version compare`."""
 
-from collections.abc import Mapping
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NamedTuple
 
-from blockfed.model.best_versions import group_by_metric, select_comparable
-from blockfed.model.evaluation import MetricSummary, Summaries, format_site_values
+from blockfed.model.evaluation import Summaries
+from blockfed.model.rollbacks import RollbackIndex
+from blockfed.operator.evaluations import EvaluationRow, EvaluationTable
+from blockfed.protocol.errors import RequestError
+from blockfed.protocol.evaluation import EvaluationOverview
 from blockfed.protocol.operators import ClusterStatus
 
 MAX_REQUESTED_COUNT = 4
+READ_TIMEOUT_SECONDS = 1  # the next overview continues the reads
 
 
-class ResultRow(NamedTuple):
-    metric_name: str
-    number: int
-    summary: MetricSummary
-    worst_site: str
+class MetricResults(NamedTuple):
+    rows: list[EvaluationRow]  # by ascending version
+    current: EvaluationRow | None  # the lineage's newest version that enough sites have evaluated
+
+    def select_rows(self, status: ClusterStatus) -> list[EvaluationRow]:
+        """Return the current, the best and the last requested versions, the newest first."""
+        numbers = status.requested_versions[-MAX_REQUESTED_COUNT:]
+        rows = reversed(self.rows)
+        return [r for r in rows if r is self.current or r.is_best or r.version_number in numbers]
 
 
-def build_result_rows(status: ClusterStatus, summaries: Mapping[int, Summaries]) -> list[ResultRow]:
-    """Return the last requested versions, and the newest one that enough sites have evaluated."""
-    requested_numbers = status.requested_versions[-MAX_REQUESTED_COUNT:]
-    return [
-        ResultRow(name, n, series[n], format_site_values(series[n].list_worst_sites(name)))
-        for name, series in group_by_metric(summaries).items()
-        for n in sorted(series.keys() & {max(select_comparable(series)), *requested_numbers})[::-1]
-    ]
+class OldResultCache:
+    """The means of the sampled versions that the leader's overview does not have."""
+
+    def __init__(self) -> None:
+        self._revision = ""
+        self._summaries: dict[int, Summaries] = {}
+
+    async def read_summaries(
+        self,
+        overview: EvaluationOverview,
+        numbers: Iterable[int],
+        fetch_summaries: Callable[[int], Awaitable[Summaries]],
+    ) -> dict[int, Summaries]:
+        """Return the means of those `numbers` that are cached, or can be read in time."""
+        old_numbers = sorted(set(numbers) - overview.summaries.keys()) if overview.revision else []
+        cached = self._summaries if overview.revision == self._revision else {}
+        summaries = {number: cached[number] for number in old_numbers if number in cached}
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                for number in [n for n in old_numbers if n not in cached]:
+                    with contextlib.suppress(RequestError):
+                        summaries[number] = await fetch_summaries(number)
+        self._revision, self._summaries = overview.revision, summaries
+        return summaries
+
+
+def build_results(
+    status: ClusterStatus,
+    rollbacks: RollbackIndex,
+    means: Mapping[int, Summaries],
+    old_means: Mapping[int, Summaries],
+) -> dict[str, MetricResults]:
+    """`means` has the versions that `version compare` lists, which alone decide their marks."""
+    retained, stopping = frozenset(status.retained_versions), status.settings.stopping
+    discarded = frozenset(filter(rollbacks.is_discarded, {*means, *old_means}))
+    compared = EvaluationTable(dict(means), retained, discarded, stopping)
+    sampled = EvaluationTable({**old_means, **means}, retained, discarded, stopping)
+    results, compared_names = {}, set(compared.metric_names)
+    for name in sampled.metric_names:
+        rows = compared.list_rows(name) if name in compared_names else []
+        rows += [row for row in sampled.list_rows(name) if row.version_number not in means]
+        rows.sort(key=lambda row: row.version_number)
+        current = next((r for r in rows[::-1] if r.is_comparable and not r.is_discarded), None)
+        results[name] = MetricResults(rows, current)
+    return results

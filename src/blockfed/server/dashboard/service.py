@@ -3,16 +3,19 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from functools import partial
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.model.evaluation import Summaries
 from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, DashboardView, SiteFilter
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION_OVERVIEW
-from blockfed.protocol.operators import GET_STATUS
+from blockfed.protocol.evaluation import GET_EVALUATION, GET_EVALUATION_OVERVIEW, EvaluationOverview
+from blockfed.protocol.operators import GET_STATUS, VersionNumber
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply
 from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.dashboard.history import VersionSampler
 from blockfed.server.dashboard.rendering import Overview, render_outage
+from blockfed.server.dashboard.results import OldResultCache
 from blockfed.server.replica.service import Replica
 
 LEADER_TIMEOUT_SECONDS = 3
@@ -27,6 +30,7 @@ class DashboardService:
         self._network = network
         self._election = replica.coordinator.election
         self._sampler = VersionSampler(replica.history)
+        self._old_results = OldResultCache()
         self._overview: Overview | None = None
         self._expires_at = 0.0
 
@@ -41,13 +45,24 @@ class DashboardService:
         if self._overview is None or get_monotonic_time() >= self._expires_at:
             status = await self._call_leader(GET_STATUS)
             activities = await self._call_leader(GET_SITE_ACTIVITY)
-            means = {}
+            overview = EvaluationOverview()
             if status.feature_level >= 4:
-                means = (await self._call_leader(GET_EVALUATION_OVERVIEW)).summaries
+                overview = await self._call_leader(GET_EVALUATION_OVERVIEW)
             summaries = await self._sampler.list_summaries()
-            self._overview = await asyncio.to_thread(Overview, status, activities, summaries, means)
+            numbers = (n for n in (0, *(s.number for s in summaries)) if n <= status.latest.number)
+            old_means = await self._old_results.read_summaries(
+                overview, numbers, partial(self._fetch_summaries, status.leader)
+            )
+            self._overview = await asyncio.to_thread(
+                Overview, status, activities, summaries, overview.summaries, old_means
+            )
             self._expires_at = get_monotonic_time() + CACHE_SECONDS_PER_SITE * len(activities.sites)
         return self._overview
+
+    async def _fetch_summaries(self, leader: str, number: int) -> Summaries:
+        request, timeout = VersionNumber(number=number), LEADER_TIMEOUT_SECONDS
+        address = next(address for address in self._replicas if address.node == leader)
+        return (await self._network.call(address, GET_EVALUATION, request, timeout)).metrics
 
     async def _call_leader(self, endpoint: Call[Empty, Reply]) -> Reply:
         """etcd names the leader. A search would spend the whole timeout on a silent replica."""

@@ -1,7 +1,7 @@
 """Each site's state and the blocks that lack it, and the selection of one page of sites."""
 
 import math
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -10,12 +10,13 @@ from blockfed.protocol.activity import Contribution, SiteActivities, SiteActivit
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.sites import Refusal
+from blockfed.protocol.study import SiteError
 from blockfed.server.dashboard.history import VersionSummary
 
 PAGE_SIZE = 10
 # Those that need attention are first.
 SITE_STATES = (
-    *("refused", "absent", "waiting", "uploading", "complete", "training", "accepted"),
+    *("failed", "refused", "absent", "waiting", "uploading", "complete", "training", "accepted"),
     *("finished", "quarantined", "read-only", "invited", "revoked"),
 )
 NEEDS_ATTENTION = "needs attention"  # a further value of `SiteFilter.state`
@@ -23,7 +24,9 @@ BUDGET_WARNING_FRACTION = 0.9
 MISSED_VERSION_LIMIT = 3
 # The refusals that recur until someone acts. After any other, the site's next update can count.
 REMEDIES = {
-    RefusalReason.SITE_QUARANTINED: "Once it is repaired, run `blockfed site quarantine --undo`.",
+    RefusalReason.SITE_QUARANTINED: (
+        "Once it is repaired, run `blockfed site quarantine {site} --undo`."
+    ),
     RefusalReason.NON_FINITE_VALUE: (
         "Ask the site to check its inputs for NaN, and to lower its learning rate or clip its "
         "gradients."
@@ -55,19 +58,33 @@ class SiteRow:
     last_round_number: int  # of the latest version that a round produced
     first_bases: Mapping[str, int]  # by block that was appended or frozen: the first that offers it
     parameter_blocks: frozenset[str]
-    has_error: bool  # an exception has ended its job
+    error_class: str | None  # of an exception that has ended its job
     is_study_finished: bool
 
     @cached_property
     def state(self) -> str:
         state = _get_site_state(self.site, self.absence_seconds)
+        if state == "refused" and not self.refusal:
+            state = "training"
+        if self.error_class and state in ("training", "absent", "read-only"):
+            return "failed"
         if self.is_study_finished and state in ("training", "absent"):
             return "finished"
-        return "refused" if state == "training" and self.remedy else state
+        return "refused" if state == "training" and self.refusal else state
 
     @property
-    def remedy(self) -> str | None:
-        return REMEDIES.get(self.refusal.reason) if self.refusal else None
+    def remedy(self) -> str:
+        remedy = REMEDIES.get(self.refusal.reason, "") if self.refusal else ""
+        return remedy.format(site=self.site.name)
+
+    @property
+    def last_refusal(self) -> Refusal | None:
+        """None for the refusals by a finish or by a past quarantine, which need no action."""
+        reason = self.site.last_refusal.reason if self.site.last_refusal else None
+        is_resolved = reason is RefusalReason.STUDY_FINISHED or (
+            reason is RefusalReason.SITE_QUARANTINED and not self.site.is_quarantined
+        )
+        return None if is_resolved else self.site.last_refusal
 
     @property
     def last_contribution(self) -> Contribution | None:
@@ -83,7 +100,7 @@ class SiteRow:
         """The last refusal, unless that round or a later one has another update of the site."""
         site, last = self.site, self.last_contribution
         is_superseded = last and last.version_number >= (site.last_refusal_round or 0)
-        return None if site.declared_blocks or is_superseded else site.last_refusal
+        return None if site.declared_blocks or is_superseded else self.last_refusal
 
     @cached_property
     def omitted_blocks(self) -> list[str]:
@@ -141,7 +158,8 @@ class SiteRow:
             self.omitted_blocks,
             self.has_stopped_contributing,
             self.is_budget_low,
-            self.has_error,
+            self.error_class,
+            self.site.disagreeing_block,
         )
         return self.site.membership is SiteState.ENROLLED and any(causes)
 
@@ -149,7 +167,7 @@ class SiteRow:
     def search_text(self) -> str:
         site, reason = self.site, self.refusal.reason if self.refusal else None
         words = (site.name, self.state, *site.modalities, reason, self.encoding, site.release)
-        return " ".join(filter(None, words)).lower()
+        return " ".join(filter(None, (*words, self.error_class))).lower()
 
     def find_contribution(self, block: str) -> Contribution | None:
         """Return the last committed update that had `block`."""
@@ -168,7 +186,7 @@ def build_rows(
     activities: SiteActivities,
     absence_seconds: float,
     rounds: Sequence[VersionSummary],
-    failed_sites: Container[str] = (),
+    site_errors: Mapping[str, SiteError] = {},
     is_study_finished: bool = False,
 ) -> list[SiteRow]:
     """Return the sites that need attention first, then by state and by the oldest update."""
@@ -185,7 +203,7 @@ def build_rows(
             rounds[-1].number if rounds else 0,
             first_bases,
             parameter_blocks,
-            site.name in failed_sites,
+            site_errors[site.name].error_class if site.name in site_errors else None,
             is_study_finished,
         )
         for site in activities.sites

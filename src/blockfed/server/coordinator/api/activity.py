@@ -3,7 +3,7 @@
 import time
 
 from blockfed.model.schema import TensorKind
-from blockfed.protocol.activity import SiteActivities, SiteActivity
+from blockfed.protocol.activity import SiteActivities, SiteActivity, SiteAgreement
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import Telemetry, UpdateState
@@ -18,9 +18,10 @@ async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty
         key=lambda record: (record.round_number, record.index),
     )
     last_refusals = {record.site: record for record in ordered_refusals}
+    alerts = state_store.agreements.find_alerts(state_store.sites)
     return SiteActivities(
         sites=tuple(
-            _describe_site(context, site, last_refusals.get(name))
+            _describe_site(context, site, last_refusals.get(name), alerts.get(name))
             for name, site in sorted(state_store.registry.items())
         ),
         block_modalities={
@@ -42,7 +43,10 @@ async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty
 
 
 def _describe_site(
-    context: LeaderContext, site: SiteRecord, refusal: RefusalRecord | None
+    context: LeaderContext,
+    site: SiteRecord,
+    refusal: RefusalRecord | None,
+    alert: SiteAgreement | None,
 ) -> SiteActivity:
     open_round, observation = context.state_store.round, context.observations.sites[site.name]
     upload, contact_time = context.updates.uploads_by_site.get(site.name), observation.contact_time
@@ -69,6 +73,7 @@ def _describe_site(
         contributions=observation.contributions,
         release=observation.release,
         telemetry=observation.telemetry or Telemetry(),
+        disagreeing_block=next(iter(alert.blocks)) if alert else None,
     )
 
 

@@ -19,7 +19,11 @@ from blockfed.protocol.rpc import Address, Empty, Peer
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.api.agreement import list_agreement_alerts
 from blockfed.server.coordinator.api.region_status import describe_regions, list_region_alerts
-from blockfed.server.coordinator.api.study import list_site_errors, list_study_alerts
+from blockfed.server.coordinator.api.study import (
+    list_error_alerts,
+    list_site_errors,
+    list_study_alerts,
+)
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import CAPACITY_COMMAND
 from blockfed.server.coordinator.replica_status import (
@@ -70,6 +74,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         + _list_link_alerts(context)
         + list_study_alerts(state_store)
         + _list_capacity_alerts(context, mask_replies.values()),
+        "sites": list_error_alerts(state_store),
         "blocks": _list_block_alerts(context, blocks),
         "learning": [
             *list_agreement_alerts(state_store),

@@ -123,11 +123,16 @@ def list_site_errors(store: StateStore) -> dict[str, SiteError]:
     }
 
 
-def list_study_alerts(store: StateStore) -> list[str]:
+def list_error_alerts(store: StateStore) -> list[str]:
     alerts, errors = [], list_site_errors(store)
     for name in sorted({error.error_class for error in errors.values()}):
         sites = [site for site, error in errors.items() if error.error_class == name]
         alerts.append(f"the job of {format_names(sites)} ended with {name}; see the site's log")
+    return alerts
+
+
+def list_study_alerts(store: StateStore) -> list[str]:
+    alerts = []
     if get_finish_reason(store) and (sites := store.list_awaited_sites()):
         alerts.append(
             f"the study finishes once the confirmed updates of {format_names(sites)} are resent, "

@@ -168,6 +168,10 @@ async def _build_record(
         entries = _count_round(entries, previous, ledger)
         round_count = max(entry.round_count for entry in entries.values())
         finish_reason = await select_finish_reason(context.state_store, round_count)
+        if bool(finish_reason) != bool(previous.manifest.finish_reason) and ledger.is_empty_round:
+            # It closed early to finish or to resume the study, so no block lacked contributors.
+            holds = previous.ledger.build_successor(keep_holds=True).earlier_holds
+            ledger = ledger.replace(blocks={}, earlier_holds=holds)
     evaluations = await context.state_store.evaluation_history.build_evaluations(
         context.state_store.state, context.state_store.round.parent, context.state_store.evaluations
     )

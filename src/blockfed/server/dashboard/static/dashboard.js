@@ -50,8 +50,17 @@ function patchChildren(parent, source) {
     const node = parent.childNodes[index];
     if (!node) parent.append(newNode);
     else if (node.cloneNode().isEqualNode(newNode.cloneNode())) patchChildren(node, newNode);
+    else if (node.nodeName === "BUTTON" && newNode.nodeName === "BUTTON") patchButton(node, newNode);
     else node.replaceWith(newNode);
   }
+}
+
+function patchButton(button, source) {
+  for (const name of button.getAttributeNames()) {
+    if (!source.hasAttribute(name)) button.removeAttribute(name);
+  }
+  for (const { name, value } of source.attributes) button.setAttribute(name, value);
+  patchChildren(button, source);
 }
 
 function showView(view) {
@@ -108,7 +117,7 @@ function changeFilter(changes) {
 }
 
 function handleClick(event) {
-  const { filter, target } = event.target.closest("button")?.dataset ?? {};
+  const { filter, target } = event.target.closest("button:not([aria-disabled=true])")?.dataset ?? {};
   if (filter) changeFilter(JSON.parse(filter));
   if (target) document.getElementById(target).scrollIntoView();
 }
