@@ -184,6 +184,8 @@ class Settings(Record):
     retention: RetentionConfig = RetentionConfig()
     min_examples: dict[Name, Count] = {}  # by block; replaces rounds.min_table_examples
     frozen: Annotated[dict[Name, StrictBool], OMIT_IF_EMPTY] = {}  # by block
+    # By block, from feature level 5. False states that no token table is among its tensors.
+    has_table: Annotated[dict[Name, StrictBool], OMIT_IF_EMPTY] = {}
     optimizers: Annotated[dict[Name, OptimizerSettings], OMIT_IF_EMPTY] = {}  # by block
     encodings: Annotated[EncodingSettings | None, OMIT_IF_NONE] = None  # None: the schema's
     hyperparameters: Hyperparameters = {}  # from feature level 4
@@ -209,7 +211,7 @@ class Settings(Record):
             modalities={k: v for k, v in self.modalities.items() if k in modalities},
             **{
                 field: {k: v for k, v in getattr(self, field).items() if k in names}
-                for field in ("min_examples", "frozen", "optimizers")
+                for field in ("min_examples", "frozen", "has_table", "optimizers")
             },
         )
 
@@ -314,8 +316,9 @@ class FederationConfig(Settings):
         if unknown_names := sorted(self.min_examples.keys() - {b.name for b in self.blocks}):
             raise ValueError(f"min_examples has the unknown blocks {unknown_names}")
         shared_names = {block.name for block in self.blocks if not block.private}
-        if unknown_names := sorted(self.frozen.keys() - shared_names):
-            raise ValueError(f"frozen has {unknown_names}, which are not shared blocks")
+        for key in ("frozen", "has_table"):
+            if unknown_names := sorted(getattr(self, key).keys() - shared_names):
+                raise ValueError(f"{key} has {unknown_names}, which are not shared blocks")
         if self.optimizers:
             raise ValueError("optimizers: unknown key; set a block's optimizer in [[blocks]]")
         if all(block.private for block in self.blocks):
