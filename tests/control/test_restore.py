@@ -9,21 +9,24 @@ from unittest import mock
 import pytest
 from safetensors.numpy import load_file
 
-from blockfed import Client, report_statistics
+from blockfed import Client, ConfigurationError, report_statistics
 from blockfed.operator.audit import verify_history
 from blockfed.operator.invitation import is_invitation_expired
 from blockfed.operator.lineage import trace_influence
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.budget import MERGE_CHARGES, Charge, Charges, Mechanism
-from blockfed.protocol.control import Snapshot
+from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
 from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.protocol.rpc import Empty
 from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.deployment.federation import Federation
+from blockfed.server.replica.etcd_copies import COPIED_PREFIXES, read_prefix_copy
 from blockfed.storage.records import read_record
 from blockfed.testing.faults.chunk_files import corrupt_chunk
 from tests.control.harness import create_cluster, run_command, submit_increment
+from tests.support import wait_until
 
 TIMEOUT = 60
 CHARGE = Charge(mechanism=Mechanism(noise_multiplier=1, sample_rate=0.1), step_count=9)
@@ -34,6 +37,19 @@ def commit_versions(cluster, site, count):
     for _ in range(count):
         submit_increment(site, {"trunk": 1})
         cluster.close_round()
+
+
+def wait_for_etcd_copies(cluster):
+    def has_copies():
+        snapshot = cluster.operator.call(GET_SNAPSHOT, Empty(), TIMEOUT)
+        expected_values = {
+            *(record.model_dump_json() for record in (*snapshot.actions, *snapshot.evaluations)),
+            *(value for key, value in snapshot.values.items() if key.startswith("statistics/")),
+        }
+        copies = [read_prefix_copy(cluster.replicas[0].data_directory, p) for p in COPIED_PREFIXES]
+        return None not in copies and expected_values <= {v for c in copies for v in c.values()}
+
+    wait_until(has_copies)
 
 
 def move_data_aside(cluster, target):
@@ -74,6 +90,9 @@ def original(tmp_path_factory):
             call = client._leader.call(MERGE_CHARGES, Charges(jobs={"0" * 16: CHARGE}))
             client.run_coroutine(call, TIMEOUT)
         commit_versions(cluster, site, 1)
+        operator.name_version(6, "pending", timeout=TIMEOUT)  # no ledger has these changes
+        report_statistics(site, {"trunk": 80}, timeout=TIMEOUT)
+        wait_for_etcd_copies(cluster)
         records = [operator.get_record(number, TIMEOUT) for number in range(7)]
         move_data_aside(cluster, directory / "survivor")
         federation = read_record(cluster.replicas[0].directory / "federation.json", Federation)
@@ -119,7 +138,7 @@ def test_hyperparameter_from_after_the_backup_is_restored(incident):
 def test_survivor_supplies_every_action_or_the_restore_names_it(incident, caplog):
     result = incident.restore()
 
-    assert (result.number, result.state.version_names) == (6, {"clinical": 4})
+    assert (result.number, result.state.version_names) == (6, {"clinical": 4, "pending": 6})
     assert (result.sites["reader"].is_read_only, result.sites["reader"].weight_multiplier) == (
         True,
         2,
@@ -137,6 +156,47 @@ def test_backup_has_the_statistics(incident):
     report = json.loads(incident.restore(False).values["statistics/trainer"])
 
     assert report["example_counts"] == {"trunk": 40}
+
+
+def test_survivor_has_the_newer_statistics(incident):
+    report = json.loads(incident.restore().values["statistics/trainer"])
+
+    assert report["example_counts"] == {"trunk": 80}
+
+
+def test_restore_names_a_survivor_without_the_open_round(incident, caplog):
+    (incident.survivor / "actions.json").unlink()
+
+    assert incident.restore().state.version_names == {"clinical": 4}
+    assert "no copy of etcd's actions" in caplog.text
+
+
+def test_restore_names_a_version_that_the_survivor_only_voted_for(incident, caplog):
+    path = next(incident.survivor.glob("versions/00000006-*"))
+    path.rename(incident.survivor / "candidates" / path.name)
+
+    assert incident.restore().number == 5
+    assert "version 6 may have committed too" in caplog.text
+
+
+def test_survivor_that_stopped_before_the_backup_supplies_its_versions(incident):
+    for path in incident.survivor.glob("versions/0000000[3-6]-*"):
+        path.unlink()
+    for name in ("actions.json", "evaluations.json"):
+        (incident.survivor / name).write_text('{"values": {}}')
+
+    result = incident.restore()
+
+    assert (result.number, result.state.version_names) == (3, {"clinical": 1})
+
+
+def test_survivor_of_another_history_is_refused(incident):
+    for path in incident.survivor.glob("versions/0000000[2-6]-*"):
+        path.unlink()
+    (incident.survivor / "versions" / f"00000002-{'1' * 64}.jsonl").touch()
+
+    with pytest.raises(ConfigurationError, match="restore without it"):
+        incident.restore()
 
 
 def test_survivor_supplies_the_privacy_charges(incident):
@@ -166,7 +226,7 @@ def test_backup_replaces_a_corrupt_chunk_of_the_survivor_and_no_source_changes(i
 def test_restore_names_a_release_without_an_intact_copy(incident, caplog):
     corrupt_chunk(incident.survivor, incident.digests[4])
 
-    assert incident.restore().state.version_names == {}
+    assert incident.restore().state.version_names == {"pending": 6}
     assert "the name 'clinical' is lost: version 4 has no intact copy" in caplog.text
 
 

@@ -27,6 +27,7 @@ from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.threaded_store import open_threaded_store
 from blockfed.server.monitoring.metrics import monitor_replica
 from blockfed.server.replica.enrollment import add_enrollment_routes
+from blockfed.server.replica.etcd_copies import maintain_etcd_copies
 from blockfed.server.replica.mask_certificates import fetch_mask_certificates
 from blockfed.server.replica.revocations import RevocationSynchronizer
 from blockfed.server.replica.service import Replica
@@ -135,6 +136,7 @@ async def _serve_replica(
         await run_until_first(
             *services,
             revocations.run(),
+            maintain_etcd_copies(data_directory, store, replica.is_etcd_current),
             secrets.run(),
             keep_reporting_renewals(leader, [directory, etcd_credentials_directory]),
             follow_authorities(renewers[0], get_announcement),

@@ -25,6 +25,11 @@ from blockfed.server.cluster.backup_directory import (
     read_earlier_backups,
 )
 from blockfed.server.cluster.restore_actions import ActionReplay
+from blockfed.server.cluster.restore_pending import (
+    list_pending_reports,
+    read_pending_actions,
+    select_newer_statistics,
+)
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.cluster.restore_versions import VersionCopy
 from blockfed.server.coordinator.records import (
@@ -92,20 +97,27 @@ def restore_backup(
         detail = "a site that was added after the backup needs no revocation"
         raise ConfigurationError(f"the backup has no sites {unknown}; {detail}")
     new_actions = [build_action(actor, "site revoke", name=name) for name in revoked_sites]
-    actions = list_new_actions(restored.ledger, snapshot.actions)
-    for action in (
-        *new_actions,
-        build_action(actor, "restore", number=latest.number, highest_number=highest_number),
-    ):
-        actions.append(action.replace(sequence=restored.ledger.action_count + len(actions)))
-
+    pending_actions = read_pending_actions(survivor_directory, restored)
     replay.repeat_history(source)
+    # They may depend on the actions of later ledgers, which are not restored.
+    are_restored = next(source.read_later_records(), None) is None
+    replay.repeat_actions(pending_actions, is_restored=are_restored)
     replay.repeat_actions(new_actions)
+    logged_actions = {a.sequence: a for a in (*snapshot.actions, *pending_actions * are_restored)}
+    actions = list_new_actions(restored.ledger, logged_actions.values())
+    actions += new_actions
+    actions.append(
+        build_action(actor, "restore", number=latest.number, highest_number=highest_number)
+    )
+    actions = [a.replace(sequence=n) for n, a in enumerate(actions, restored.ledger.action_count)]
+
     if survivor_directory is None:
         _warn_of_named_revocations(replay.state)
     values = _build_values(snapshot, replay)
     values |= _merge_charges(values, survivor_directory, backup_number, highest_number)
-    evaluations = _build_evaluations(source, restored, backup_number, snapshot, replay.state)
+    values |= select_newer_statistics(values, survivor_directory)
+    reports = list_pending_reports(source, restored, snapshot, backup_number, survivor_directory)
+    evaluations = _build_evaluations(source, restored, reports, replay.state)
     state = replay.state.mark_lost_versions(highest_number)
     survivor_numbers = read_retained_versions(survivor_directory) if survivor_directory else None
     if survivor_numbers is None:
@@ -116,6 +128,8 @@ def restore_backup(
         copy = VersionCopy(source, draft)
         copy.copy_records(federation.initial_version, evaluations.summaries)
         copy.copy_frozen_base(federation.layout.schema)
+        if survivor_directory and survivor_numbers is None:  # any of them may be the best
+            survivor_numbers = copy.evaluated_numbers
         state = copy.copy_chunks(state, survivor_numbers or set())
         record = build_successor(restored, latest.number, actions, evaluations)
         draft.records.commit_record(record)
@@ -212,15 +226,11 @@ def _merge_charges(
 def _build_evaluations(
     source: RestoreSource,
     restored: VersionRecord,
-    backup_number: int,
-    snapshot: Snapshot,
+    reports: list[EvaluationReport],
     state: ClusterState,
 ) -> Evaluations:
-    """Return the evaluations of the next ledger, with the snapshot's reports that none holds."""
-    reports, next_number = list(snapshot.evaluations), restored.manifest.number + 1
-    for number in range(backup_number + 1, next_number)[:2]:  # the longest delay
-        record = source.read_version(number)
-        reports = record.ledger.evaluations.list_new_reports(reports) if record else []
+    """Return the evaluations of the next ledger, with the pending `reports`."""
+    next_number = restored.manifest.number + 1
     committed_reports = list[EvaluationReport]()
     first_number = min(list_summarized_versions(reports, next_number), default=next_number)
     for number in range(first_number + 1, next_number):

@@ -30,8 +30,12 @@ class RestoreSource:
         self.latest = backup_version  # the version to restore
         survivor_versions = self._directories[0].list_versions() if survivor_directory else {}
         if survivor_directory:
+            self._check_common_history(survivor_versions, backup_version)
             self._versions |= survivor_versions
-            self.latest = self._select_latest(survivor_versions, backup_version)
+            versions = survivor_versions | {backup_version.number: backup_version}
+            self.latest = self._select_latest(versions, backup_version)
+            if self._directories[0].records.has_candidate(number := max(versions) + 1):
+                logger.warning("version %d may have committed too, and is not restored", number)
         # Up to `latest`, from the backup's version on.
         self._chain = {v.number: v for v, _ in self.walk_chain(backup_version.number)}
         if self._chain[backup_version.number] != backup_version or (
@@ -67,12 +71,22 @@ class RestoreSource:
                 ):
                     yield record
 
+    def _check_common_history(
+        self, survivor_versions: dict[int, VersionId], backup_version: VersionId
+    ) -> None:
+        """Compare the newest version, up to the backup's, whose digest both directories have."""
+        versions = self._versions | {backup_version.number: backup_version}
+        for number in sorted(versions.keys() & survivor_versions.keys(), reverse=True):
+            digests = {versions[number].digest, survivor_versions[number].digest}
+            if number <= backup_version.number and UNKNOWN_DIGEST not in digests:
+                if len(digests) > 1:
+                    raise self._build_survivor_error(backup_version)
+                return
+
     def _select_latest(
         self, versions: dict[int, VersionId], backup_version: VersionId
     ) -> VersionId:
-        """Return the newest of the survivor's `versions` that is intact."""
-        if versions.get(backup_version.number, backup_version) != backup_version:
-            raise self._build_survivor_error(backup_version)
+        """Return the newest of `versions` that is intact."""
         for number in sorted((n for n in versions if n >= backup_version.number), reverse=True):
             record = self.read_record(versions[number])
             if (

@@ -3,8 +3,7 @@
 import logging
 
 from blockfed.errors import ConfigurationError
-from blockfed.model.best_versions import select_retained_versions
-from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries
+from blockfed.model.evaluation import Summaries
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.schema import Schema
@@ -23,15 +22,15 @@ class VersionCopy:
         self._target = target
         self._complete_versions: dict[int, VersionId] = {}  # the source lists all of their chunks
         self._days: dict[int, int] = {}  # of those, by number
-        self._summaries: dict[int, Summaries] = {}  # of those, and of the newest versions
+        self.evaluated_numbers: set[int] = set()  # those of them that have a mean
         self._copied_digests: set[Digest] = set()
         self._steps: list[PackItem] = []  # for the next pack
         self._step_bytes = 0
 
     def copy_records(self, initial: VersionId, latest_summaries: dict[int, Summaries]) -> None:
         """Copy the verified chain. A lost record leaves a gap, which the replicas tolerate."""
-        source, summaries = self._source, dict(latest_summaries)
-        ancestor_number = source.latest.number  # a rollback discarded the versions above it
+        source = self._source
+        self.evaluated_numbers.update(latest_summaries)
         for version, record in source.walk_chain():
             number = version.number
             if number == 0 and version != initial:
@@ -42,18 +41,13 @@ class VersionCopy:
                 self._target.records.mark_lost(version)
                 continue
             self._target.records.commit_record(record)
-            summaries = record.ledger.evaluations.summaries | summaries  # later ledgers have more
-            version_summaries = summaries.pop(number, {})
-            if is_complete := record.chunk_digests <= source.chunk_digests:
+            evaluations = record.ledger.evaluations
+            self.evaluated_numbers.update(report.version_number for report in evaluations.reports)
+            if record.chunk_digests <= source.chunk_digests:
                 self._complete_versions[number] = version
                 if record.manifest.rollback_of is None:  # a copy may have a lost version's number
                     self._days[number] = int(record.manifest.created_at // SECONDS_PER_DAY)
-            if number > ancestor_number:
-                continue
-            if record.manifest.rollback_of is not None:
-                ancestor_number = record.manifest.rollback_of
-            if is_complete or number + MAX_REPORT_DELAY_ROUNDS > source.latest.number:
-                self._summaries[number] = version_summaries
+        self.evaluated_numbers &= self._complete_versions.keys()
 
     def copy_frozen_base(self, schema: Schema) -> None:
         for name, digests in schema.frozen_base.items():
@@ -65,6 +59,7 @@ class VersionCopy:
         """Return `state` with the versions that are intact, and report those that are not.
 
         Those of `survivor_numbers` that no rule of `state` retains count as recent versions.
+        The leader selects the best ones among them before it releases any.
         """
         if not self._copy_version(state.latest.number):
             detail = f"a chunk of version {state.latest.number} is missing or corrupt"
@@ -97,13 +92,6 @@ class VersionCopy:
 
     def _select_versions(self, state: ClusterState) -> ClusterState:
         numbers, retention = self._complete_versions.keys(), state.settings.retention
-        best_numbers = select_retained_versions(
-            self._summaries,
-            numbers,
-            state.versions_before_loss,
-            state.latest.number,
-            retention.best_versions,
-        )
         daily_versions = {day: n for n, day in sorted(self._days.items())[::-1] if n in numbers}
         daily_versions |= {day: n for day, n in state.daily_versions.items() if n in numbers}
         kept_days = sorted(daily_versions, reverse=True)[: retention.daily_versions]
@@ -116,7 +104,7 @@ class VersionCopy:
             daily_versions={day: daily_versions[day] for day in kept_days},
             pinned_versions=tuple(n for n in state.pinned_versions if n in numbers),
             version_names={name: n for name, n in state.version_names.items() if n in numbers},
-            best_versions=tuple(sorted(best_numbers | (numbers & state.best_versions))),
+            best_versions=tuple(n for n in state.best_versions if n in numbers),
             has_initial_version=retention.initial_version and 0 in numbers,
             versions_before_loss=tuple(n for n in state.versions_before_loss if n in numbers),
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Collection
 from functools import partial
 from typing import NoReturn
 
@@ -19,7 +20,10 @@ FEATURE_LEVEL_COMMAND = "feature-level raise"  # in the audit log, from which a 
 logger = logging.getLogger(__name__)
 
 
-async def maintain_feature_level(context: LeaderContext) -> NoReturn:
+async def maintain_feature_level(
+    context: LeaderContext, refused_workers: Collection[WorkerInfo]
+) -> NoReturn:
+    """`refused_workers` is a view of those that cannot register before the level rises."""
     # By node. One that is down counts with its last version, until it is revoked.
     workers = _index_oldest_processes(context.state_store.list_placed_workers())
     logged_names: list[str] = []
@@ -27,7 +31,9 @@ async def maintain_feature_level(context: LeaderContext) -> NoReturn:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         statuses = await get_replica_statuses(context.network, context.replicas)
         versions = {name: s.protocol_version if s else level for name, s in statuses.items()}
-        workers |= _index_oldest_processes([member.info for member in context.list_members()])
+        workers |= _index_oldest_processes(
+            [*refused_workers, *(member.info for member in context.list_members())]
+        )
         revoked_ids = context.state_store.state.revoked_credentials
         versions |= {  # an earlier leader has lost it, so its version is unknown
             name: level

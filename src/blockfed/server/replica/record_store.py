@@ -64,6 +64,11 @@ class RecordStore:
         """Yield each number with its digest, at least once, with constant memory."""
         return _scan_versions(self._committed_directory)
 
+    def has_candidate(self, number: int) -> bool:
+        if not self._candidate_directory.is_dir():
+            return False
+        return any(n == number for n, _ in _scan_versions(self._candidate_directory))
+
     def read_record(
         self, version: VersionId, *, bypasses_cache: bool = False
     ) -> VersionRecord | None:

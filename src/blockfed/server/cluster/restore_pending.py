@@ -1,0 +1,79 @@
+"""The actions, evaluations and statistics of a backup and a survivor that no ledger holds."""
+
+import logging
+from pathlib import Path
+
+from blockfed.model.evaluation import EvaluationReport
+from blockfed.model.ledger import Action
+from blockfed.model.version import VersionRecord
+from blockfed.protocol.control import Snapshot
+from blockfed.protocol.statistics import SiteStatistics
+from blockfed.server.cluster.restore_source import RestoreSource
+from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
+from blockfed.server.coordinator.state.audit import list_new_actions
+from blockfed.server.replica.etcd_copies import read_prefix_copy
+
+logger = logging.getLogger(__name__)
+
+
+def read_pending_actions(survivor_directory: Path | None, restored: VersionRecord) -> list[Action]:
+    """Return the survivor's actions that follow the ledger of `restored`, in order."""
+    values = _read_round_values(survivor_directory, ACTION_PREFIX, restored)
+    actions = list_new_actions(restored.ledger, (Action.decode(value) for _, value in values))
+    if actions and (count := actions[0].sequence - restored.ledger.action_count):
+        message = "the survivor's open round lacks the first %d actions after version %d"
+        logger.warning(message, count, restored.manifest.number)
+    return actions
+
+
+def list_pending_reports(
+    source: RestoreSource,
+    restored: VersionRecord,
+    snapshot: Snapshot,
+    backup_number: int,
+    survivor_directory: Path | None,
+) -> list[EvaluationReport]:
+    """Return the reports on the restored history that none of its ledgers holds."""
+    reports_by_round, last_number = (
+        {backup_number + 1: list(snapshot.evaluations)},
+        restored.id.number,
+    )
+    for round_number, value in _read_round_values(survivor_directory, EVALUATION_PREFIX, restored):
+        reports_by_round.setdefault(round_number, []).append(EvaluationReport.decode(value))
+    pending_reports: dict[tuple[int, str, str], EvaluationReport] = {}
+    for round_number, reports in sorted(reports_by_round.items()):
+        for number in range(round_number, last_number + 1)[:2]:  # the longest delay
+            record = source.read_version(number)
+            reports = record.ledger.evaluations.list_new_reports(reports) if record else []
+        pending_reports |= {r.id: r for r in reports if r.version_number <= last_number}
+    return [report for _, report in sorted(pending_reports.items())]
+
+
+def select_newer_statistics(
+    values: dict[str, str], survivor_directory: Path | None
+) -> dict[str, str]:
+    """Return the survivor's statistics that replace those in the backup's `values`, by key."""
+
+    def get_time(value: str | None) -> int:
+        return SiteStatistics.decode(value).reported_at if value else 0
+
+    copied_values = _read_copy(survivor_directory, STATISTICS_PREFIX)
+    return {k: v for k, v in copied_values.items() if get_time(v) >= get_time(values.get(k))}
+
+
+def _read_round_values(
+    survivor_directory: Path | None, prefix: str, restored: VersionRecord
+) -> list[tuple[int, str]]:
+    """Return each value with its round's number. The ledgers have those of earlier rounds."""
+    items = _read_copy(survivor_directory, prefix).items()
+    values = ((int(key.split("/")[1]), value) for key, value in items)
+    return [(number, value) for number, value in values if number >= restored.manifest.number]
+
+
+def _read_copy(survivor_directory: Path | None, prefix: str) -> dict[str, str]:
+    if survivor_directory is None:
+        return {}
+    if (values := read_prefix_copy(survivor_directory, prefix)) is None:
+        message = "%s has no copy of etcd's %s, so any that no ledger or backup has are lost"
+        logger.warning(message, survivor_directory, prefix.removesuffix("/"))
+    return values or {}

@@ -1,0 +1,74 @@
+"""Copies the values that only etcd has beside the versions, for a restore from this disk.
+
+Actions and evaluations enter a ledger with the next commit, which a finished study never has.
+"""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
+
+from blockfed.concurrency import run_until_first
+from blockfed.errors import ConfigurationError
+from blockfed.model.record import Record
+from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
+from blockfed.storage.records import read_record, write_record
+
+COPIED_PREFIXES = (ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX)
+MIN_INTERVAL_SECONDS = 0.5
+MAX_BYTES_PER_SECOND = 256 << 10  # of each prefix, so that large evaluations delay no action
+RETRY_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+class _PrefixCopy(Record):
+    values: dict[str, str]  # by key
+
+
+def read_prefix_copy(data_directory: Path, prefix: str) -> dict[str, str] | None:
+    """Return None if the file is corrupt, or missing as up to release 0.4.0."""
+    try:
+        return read_record(_get_path(data_directory, prefix), _PrefixCopy).values
+    except ConfigurationError:
+        return None
+
+
+async def maintain_etcd_copies(
+    data_directory: Path, store: MetadataStore, is_etcd_current: Callable[[], bool]
+) -> NoReturn:
+    """An empty or outdated etcd does not replace the copies."""
+    maintain_copy = partial(_maintain_copy, data_directory, store, is_etcd_current)
+    await run_until_first(*map(maintain_copy, COPIED_PREFIXES))
+
+
+async def _maintain_copy(
+    data_directory: Path, store: MetadataStore, is_etcd_current: Callable[[], bool], prefix: str
+) -> NoReturn:
+    path, stored_values = _get_path(data_directory, prefix), None
+    while True:
+        seconds = MIN_INTERVAL_SECONDS
+        try:
+            if is_etcd_current():
+                values = await store.get_prefix(prefix)
+                seconds = max(seconds, sum(map(len, values.values())) / MAX_BYTES_PER_SECOND)
+                if values != stored_values and is_etcd_current():
+                    await asyncio.to_thread(_write_copy, path, values)
+                    stored_values = values
+        except StoreUnavailableError:
+            pass
+        except OSError as error:
+            logger.warning("cannot write %s: %s", path, error)
+            seconds = max(seconds, RETRY_SECONDS)
+        await asyncio.sleep(seconds)
+
+
+def _write_copy(path: Path, values: dict[str, bytes]) -> None:
+    write_record(path, _PrefixCopy(values={key: value.decode() for key, value in values.items()}))
+
+
+def _get_path(data_directory: Path, prefix: str) -> Path:
+    return data_directory / f"{prefix.removesuffix('/')}.json"
