@@ -10,6 +10,7 @@ from blockfed.server.cluster.backup import write_backup
 from tests.control.harness import create_cluster
 from tests.control.test_best_version_lineage import commit_and_evaluate
 from tests.control.test_retention import run_rounds
+from tests.support import wait_until
 
 
 @pytest.fixture
@@ -78,3 +79,35 @@ def test_reports_do_not_wait_for_a_commit_of_an_idle_study(cluster, clients, com
     for version in versions:
         summaries = cluster.operator.get_evaluation(version.number)
         assert {name: summary.example_count for name, summary in summaries.items()} == counts
+
+
+@pytest.mark.parametrize("absent_count", [100, 3000], ids=["equal_site", "large_site"])
+def test_absent_site_does_not_end_an_improving_study(cluster, absent_count):
+    operator = cluster.operator
+    operator.change_settings(
+        {"stopping.metric": "auc", "stopping.max_rounds_without_improvement": 2}
+    )
+    with ExitStack() as stack:
+        clients = [stack.enter_context(Client(cluster.enroll_site(name))) for name in "abcd"]
+        for number in range(1, 6):
+            version = run_rounds(cluster, clients[0], 1)
+            assert not version.is_final
+            for client in clients[:3]:
+                client.report_evaluation(version, {"auc": 0.8 + number / 100}, 100)
+            if number != 2:
+                clients[3].report_evaluation(version, {"auc": 0.4 + number / 100}, absent_count)
+
+    assert operator.find_best_version("auc") == 5
+
+
+def test_counts_by_metric_take_one_report(cluster, clients):
+    counts = {f"finding{index}_auc": 100 + index for index in range(MAX_METRICS_PER_SITE)}
+    version = cluster.operator.get_record(0).id
+    wait_until(lambda: cluster.operator.get_status().feature_level >= 5)
+    for _ in range(2):  # the second call is a retry
+        clients[0].report_evaluation(version, dict.fromkeys(counts, 0.5), counts, timeout=60)
+        cluster.close_round()
+
+    ledgers = [cluster.operator.get_record(number).ledger for number in (1, 2)]
+    assert [len(ledger.evaluations.reports) for ledger in ledgers] == [1, 0]
+    assert {x.metric: x.example_count for x in cluster.operator.get_site_results(0)} == counts

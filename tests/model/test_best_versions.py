@@ -1,5 +1,6 @@
 import pytest
 
+from blockfed.aggregation.evaluation_means import summarize_reports
 from blockfed.model.best_versions import (
     compute_regressions,
     resolve_sign,
@@ -8,7 +9,7 @@ from blockfed.model.best_versions import (
     select_retained_versions,
 )
 from blockfed.model.config import StoppingConfig
-from blockfed.model.evaluation import MetricSummary
+from blockfed.model.evaluation import EvaluationReport, MetricSummary
 from blockfed.operator.evaluations import EvaluationTable
 
 
@@ -145,3 +146,28 @@ def test_stopping_metric_has_the_first_slot(name, direction, expected):
 @pytest.mark.parametrize("name", ["graft_loss_auc", "finding_1_auc", "top_1_accuracy"])
 def test_last_word_decides_the_kind_of_a_metric(name):
     assert resolve_sign(name, None) == 1
+
+
+@pytest.mark.parametrize(
+    ("values_by_version", "expected"),
+    [
+        pytest.param([[80, 80, 80, 40], [81, 81, 81], [82, 82, 82, 42]], 2, id="worst_absent"),
+        pytest.param([[60, 60, 60, 90], [61, 61, 61], [62, 62, 62]], 2, id="best_absent"),
+        pytest.param([[80, 80, 80, 40], [83, 83, 83], [82, 82, 82, 44]], 1, id="worse"),
+        pytest.param([[70, 70, 70, 70], [80, 80, 80], [81, 81, 81, 10]], 1, id="failure"),
+        pytest.param([[80, 80, 80], [81, 81, 81, 40], [81, 81, 81, 40]], 1, id="new_site"),
+    ],
+)
+def test_stopping_metric_is_compared_at_the_same_sites(values_by_version, expected):
+    summaries = {}
+    for number, values in enumerate(values_by_version):
+        reports = [
+            EvaluationReport(
+                site=str(i), version_number=number, example_count=9, metrics={"acc": x}
+            )
+            for i, x in enumerate(values)
+        ]
+        summaries[number] = summarize_reports(reports, 200, stopping_metric="acc")
+
+    assert EvaluationTable(summaries, frozenset(summaries)).find_best_version("acc") == expected
+    assert expected in select_retained_versions(summaries, summaries, (), 100, 1)

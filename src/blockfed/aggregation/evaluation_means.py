@@ -63,7 +63,7 @@ def _select_samples(
 
 
 def _summarize_metric(
-    name: str, reports: Collection[EvaluationReport], max_count_ratio: float
+    name: str, reports: Collection[EvaluationReport], max_count_ratio: float, keeps_samples: bool
 ) -> MetricSummary:
     samples, outliers = _select_samples(name, reports, max_count_ratio)
     empty = MetricSummary(omitted_site_count=len(reports) - len(samples))
@@ -73,7 +73,8 @@ def _summarize_metric(
     if values := [(value, site) for site, (value, _) in samples.items() if site not in outliers]:
         lowest, highest = (SiteValue(site=site, value=x) for x, site in (min(values), max(values)))
         empty = empty.replace(lowest=lowest, highest=highest)
-    return empty.add_values(sample for site, sample in samples.items() if site not in outliers)
+    samples = {site: sample for site, sample in samples.items() if site not in outliers}
+    return (empty.replace(samples=samples) if keeps_samples else empty).add_values(samples.values())
 
 
 def remove_excluded_values(
@@ -94,12 +95,18 @@ def remove_excluded_values(
 
 
 def summarize_reports(
-    reports: Iterable[EvaluationReport], max_count_ratio: float, revoked_sites: Container[str] = ()
+    reports: Iterable[EvaluationReport],
+    max_count_ratio: float,
+    revoked_sites: Container[str] = (),
+    stopping_metric: str | None = None,
 ) -> Summaries:
     """Return the means of all `reports` on one version, for the metrics with the most sites."""
     groups = group_by_metric(report for report in reports if report.site not in revoked_sites)
-    names = sorted(groups, key=lambda name: (-len(groups[name]), name))[:MAX_METRICS_PER_VERSION]
-    return {name: _summarize_metric(name, groups[name], max_count_ratio) for name in names}
+    names = sorted(groups, key=lambda name: (name != stopping_metric, -len(groups[name]), name))
+    return {
+        name: _summarize_metric(name, groups[name], max_count_ratio, name == stopping_metric)
+        for name in names[:MAX_METRICS_PER_VERSION]
+    }
 
 
 def list_site_results(

@@ -18,6 +18,7 @@ from blockfed.model.metric_names import is_loss_metric, list_directions
 from blockfed.model.schema import format_names
 
 MIN_COVERAGE = 0.75  # of a metric's typical site count, and of its typical example count
+MIN_COMMON_COVERAGE = 0.5  # of each version's examples, for a comparison at the common sites
 MIN_RELATIVE_REGRESSION = 0.01
 NO_STOPPING = StoppingConfig.model_construct()
 
@@ -81,8 +82,42 @@ def select_comparable(series: MetricSeries) -> MetricSeries:
 
 
 def find_optimum(series: MetricSeries, sign: int) -> int:
-    """Return the version with the largest `sign * mean`; of equal ones, the earliest."""
-    return _sort_by_mean(series, sign)[0]
+    """Return the version with the largest `sign * mean`; of equal ones, the earliest.
+
+    An absent site shifts a mean. So if the summaries have `samples`, a later version that is better
+    at the same sites replaces that version.
+    """
+    best_number = _sort_by_mean(series, sign)[0]
+    last_samples: dict[str, tuple[float, int]] = {}  # of each site, up to `best_number`
+    seen_samples: dict[str, tuple[float, int]] = {}
+    for number, summary in sorted(series.items()):
+        seen_samples |= summary.samples
+        if number == best_number or (
+            number > best_number
+            and _is_better_at_same_sites(summary, series[best_number], last_samples, sign)
+        ):
+            best_number, last_samples = number, dict(seen_samples)
+    return best_number
+
+
+def _is_better_at_same_sites(
+    new: MetricSummary, old: MetricSummary, last_samples: Mapping[str, tuple[float, int]], sign: int
+) -> bool:
+    """A site that `old` lacks can object with its last earlier value, as after a real failure."""
+    if new.samples.keys() == old.samples.keys():
+        return sign * new.mean > sign * old.mean
+    common_sites = new.samples.keys() & old.samples.keys()
+    for summary in (new, old):
+        count = sum(summary.samples[site][1] for site in common_sites)
+        if count < MIN_COMMON_COVERAGE * summary.example_count:
+            return False
+
+    def compute_gain(sites: Iterable[str]) -> float:
+        pairs = [(new.samples[site], last_samples[site][0]) for site in sites]
+        new_mean = MetricSummary().add_values(sample for sample, _ in pairs).mean
+        return sign * (new_mean - MetricSummary().add_values((x, s[1]) for s, x in pairs).mean)
+
+    return compute_gain(common_sites) > 0 and compute_gain(new.samples.keys() & last_samples) > 0
 
 
 def resolve_sign(

@@ -94,6 +94,8 @@ class MetricSummary(Record):
     # The extremes of the values in `mean`. None if a ledger with reports is lost.
     lowest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
     highest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
+    # The value and the weight by site. Only in a comparison of versions, for `stopping.metric`.
+    samples: Annotated[dict[str, tuple[float, int]], OMIT_IF_EMPTY] = EMPTY_DICT
 
     def list_worst_sites(self, metric_name: str, direction: str | None = None) -> list[SiteValue]:
         """Return the worst site, or both extremes if the metric's direction is unknown."""

@@ -34,12 +34,14 @@ class EvaluationRow:
     mean_with_outliers: float | None = None
     is_discarded: bool = False  # by a rollback
     worst_sites: tuple[SiteValue, ...] = ()  # both extremes if the direction is unknown
+    has_other_sites: bool = False  # its mean exceeds the best version's only for that reason
 
     def format_marks(self) -> str:
         omissions = format_omissions(self.outlier_sites, self.omitted_site_count)
         marks = {
             "best": self.is_best,
             "few sites": not self.is_comparable,
+            "other sites": self.has_other_sites,
             omissions: omissions,
             "rolled back": self.is_discarded,
             "deleted": not self.is_retained,
@@ -66,19 +68,23 @@ class EvaluationTable:
         comparable = select_comparable(self._select_lineage(series))
         if metric_name == self.stopping.metric:
             direction = direction or self.stopping.direction
+        higher_numbers = set[int]()
         with contextlib.suppress(ConfigurationError):
             sign = resolve_sign(metric_name, direction, self.stopping)
             if candidates := self._select_retained(comparable):
                 best_number = find_optimum(candidates, sign)
+                best_score = sign * series[best_number].mean
+                higher_numbers = {n for n, s in candidates.items() if sign * s.mean > best_score}
         return [
             EvaluationRow(
                 version_number=number,
-                **{k: v for k, v in summary if k not in ("lowest", "highest")},
+                **{k: v for k, v in summary if k not in ("lowest", "highest", "samples")},
                 worst_sites=tuple(summary.list_worst_sites(metric_name, direction)),
                 is_comparable=number in comparable or number in self.discarded_versions,
                 is_retained=number in self.retained_versions,
                 is_discarded=number in self.discarded_versions,
                 is_best=number == best_number,
+                has_other_sites=number in higher_numbers,
             )
             for number, summary in series.items()
         ]
@@ -95,7 +101,7 @@ class EvaluationTable:
         number, optimum = find_optimum(candidates, sign), find_optimum(series, sign)
         if omissions := series[number].format_omissions():
             logger.warning("the %r of version %d has %s", metric_name, number, omissions)
-        if series[optimum].mean != series[number].mean:
+        if optimum not in candidates and series[optimum].mean != series[number].mean:
             message = "version %d has a better %r than version %d, but is no longer retained"
             logger.warning(message, optimum, metric_name, number)
         return number

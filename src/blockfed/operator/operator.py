@@ -51,6 +51,7 @@ from blockfed.protocol.control import (
     SettingsChange,
 )
 from blockfed.protocol.evaluation import (
+    GET_EVALUATION_OVERVIEW,
     REQUEST_EVALUATION,
     SET_EXCLUDED,
     EvaluationOrder,
@@ -159,7 +160,12 @@ class Operator(OperatorSession):
         status = self.get_status(timeout)
         end, retained = status.latest.number + 1, frozenset(status.retained_versions)
         numbers = sorted(retained.union(range(max(0, end - recent_count), end)))
-        summaries = {number: self.get_evaluation(number, timeout) for number in numbers}
+        known = {}
+        if status.feature_level >= 5:  # only these means have each site's value
+            known = self.call(GET_EVALUATION_OVERVIEW, Empty(), timeout).summaries
+        summaries = {
+            n: known[n] if n in known else self.get_evaluation(n, timeout) for n in numbers
+        }
         evaluated_numbers = [number for number in numbers if summaries[number]]
         discarded = lineage.find_discarded_versions(self, status, evaluated_numbers, timeout)
         return EvaluationTable(summaries, retained, discarded, status.settings.stopping)

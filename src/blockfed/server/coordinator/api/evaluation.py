@@ -71,6 +71,7 @@ async def get_site_results(term: LeaderTerm, _: Peer, request: VersionNumber) ->
 
 async def get_overview(term: LeaderTerm, _peer: Peer, _request: Empty) -> EvaluationOverview:
     """Omits the versions whose ledgers are not read yet."""
+    await term.confirm_leadership()
     store = term.state_store
     revision = store.evaluation_history.compute_revision(store.state)
     comparison = await store.compare_versions(COMMIT_READ_TIMEOUT_SECONDS)

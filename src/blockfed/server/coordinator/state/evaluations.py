@@ -45,6 +45,7 @@ class _SummaryInputs(NamedTuple):
     max_count_ratio: float
     window_starts: list[int]
     exclusions: list[ReportExclusion]
+    stopping_metric: str | None
 
 
 class _Result(NamedTuple):
@@ -136,9 +137,8 @@ class EvaluationHistory:
         """Return a version's means, with the pending `reports` and without revoked sites."""
         new_reports = latest.ledger.evaluations.list_new_reports(reports)
         revoked_sites = self._list_revoked_sites()
-        return (
-            await self._read_result(number, state, revoked_sites, latest, new_reports)
-        ).summaries
+        result = await self._read_result(number, state, revoked_sites, latest, new_reports)
+        return {name: summary.replace(samples={}) for name, summary in result.summaries.items()}
 
     def compute_revision(self, state: ClusterState) -> str:
         """Return a digest of all that can change the means of a version that is not compared."""
@@ -290,6 +290,7 @@ class EvaluationHistory:
             state.settings.rounds.max_count_ratio,
             changes.list_window_starts(number),
             [exclusion for exclusion in changes.exclusions if exclusion.has_version(number)],
+            state.settings.stopping.metric,
         )
         cached = self._results.get(number)
         cached = cached if cached and cached.inputs == inputs else None
@@ -380,8 +381,9 @@ def _summarize_variants(
     reports: Sequence[EvaluationReport], inputs: _SummaryInputs
 ) -> tuple[Summaries, Summaries]:
     """Return the means without the revoked sites and the excluded values, and with them."""
-    unfiltered = summarize_reports(reports, inputs.max_count_ratio)
+    ratio, metric = inputs.max_count_ratio, inputs.stopping_metric
+    unfiltered = summarize_reports(reports, ratio, (), metric)
     if not inputs.exclusions and inputs.revoked_sites.isdisjoint(r.site for r in reports):
         return unfiltered, unfiltered
     included = remove_excluded_values(reports, inputs.exclusions)
-    return summarize_reports(included, inputs.max_count_ratio, inputs.revoked_sites), unfiltered
+    return summarize_reports(included, ratio, inputs.revoked_sites, metric), unfiltered
