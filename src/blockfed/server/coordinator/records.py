@@ -87,6 +87,8 @@ class BatchRecord(Record):
     discards_accumulators: Annotated[bool, OMIT_IF_EMPTY] = False
     # From feature level 4: the groups that `discards_accumulators` applies to. Empty: all.
     voided_groups: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
+    # From feature level 5: the Unix time of `discards_accumulators` in a sealed round.
+    voided_at: Annotated[float | None, OMIT_IF_EMPTY] = None
     # From feature level 4, without updates: the earlier ones' sums may have crossed regions.
     starts_reduction: Annotated[bool, OMIT_IF_EMPTY] = False
 
