@@ -226,3 +226,18 @@ def test_running_totals_select_the_same_uploads_as_new_accounts(seed):
             grant_count += 1
             table.grant_upload(upload, SimpleNamespace(upload_id=grant_count), 0)
     assert grant_count > 10
+
+
+def test_deferred_upload_reserves_no_memory():
+    layout = build_layout(dict.fromkeys(SITE_COUNTS, 800))  # 400 MiB for each worker, of 1 GiB
+    admission = Admission(
+        layout, place_chunks(layout, build_workers(2), SITE_COUNTS, None), SITE_COUNTS
+    )
+    deferred = [build_upload(f"remote-{index}", "pathology", None) for index in range(2)]
+    own = [build_upload(f"own-{index}", "report", None) for index in range(2)]
+
+    selected = admission.select_uploads(
+        deferred + own, 0, 600, [], is_deferred=deferred.__contains__
+    )
+
+    assert selected == own

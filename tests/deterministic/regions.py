@@ -10,6 +10,7 @@ import itertools
 import math
 import random
 from dataclasses import replace
+from unittest import mock
 
 from blockfed.concurrency import run_all
 from blockfed.model.config import (
@@ -47,6 +48,8 @@ RESTRICTIONS = (
 REGION_STEPS = (*faults.ROUND_STEPS, workers.READ_ACCUMULATORS.path)
 # Each names a method of `RegionInjector` that takes a region and a duration.
 REGION_LOSSES = ("cut_region_power", "isolate_region_servers")
+# Each names a method that takes a region, and returns False if that has no machine to spare.
+LASTING_FAULTS = ("cut_off_machine", "cut_machine_link", "cut_region_link")
 REGION_FAULTS = (*REGION_LOSSES, "isolate_region", "cut_link", "cut_direction", "move_site")
 
 
@@ -78,7 +81,7 @@ def add_regions(config, worker_locations=WORKER_REGIONS, allowed_regions=None):
 
 class RegionInjector:
     def __init__(self, simulation):
-        self.fault_count = 0
+        self.fault_count = self.lasting_fault_count = 0
         self._simulation = simulation
         self._cluster = simulation.cluster
         self._scheduler = simulation.scheduler
@@ -144,6 +147,73 @@ class RegionInjector:
         self.block_links(self.list_nodes(region), self.list_nodes(other), seconds)
         return other
 
+    def cut_off_machine(self, region):
+        """One worker machine reaches no server of another region."""
+        others = [node for name in REGIONS if name != region for node in self.list_servers(name)]
+        if self._scheduler.draw_chance(0.5):  # the leader then sees no fault, wherever it is
+            others = [node for node in others if node in self._cluster.workers]
+        return self._cut_links(self._draw_spare_worker(region), others)
+
+    def cut_machine_link(self, region):
+        """One worker machine cannot reach one of another region."""
+        others = [node for node in self._cluster.workers if node.region != region]
+        return self._cut_links(
+            self._draw_spare_worker(region), [self._scheduler.random.choice(others)]
+        )
+
+    def cut_region_link(self, region):
+        """Two regions cannot reach each other, and the third has workers that can add the sums."""
+        other = self._draw_other_region(region)
+        has_third = {node.region for node in self._cluster.workers} == set(REGIONS)
+        return has_third and self._cut_links(self.list_nodes(region), self.list_nodes(other))
+
+    def _draw_spare_worker(self, region):
+        nodes = [node for node in self._cluster.workers if node.region == region]
+        locations = [node.location for node in nodes]
+        nodes = [node for node in nodes if locations.count(node.location) > 1]
+        return self._scheduler.random.sample(nodes, min(len(nodes), 1))
+
+    def _cut_links(self, nodes, others):
+        direction = self._scheduler.random.choice(["to", "from", "both", "both"])
+        names = [[node.name for node in side] for side in (nodes, others)]
+        self._scheduler.log_event("injector", "FAULT", "lasts", names[0], direction, names[1])
+        if direction != "from":
+            self.block_links(nodes, others)
+        if direction != "to":
+            self.block_links(others, nodes)
+        return bool(nodes)
+
+    @contextlib.contextmanager
+    def forbid_voids(self):
+        """Excuse no void, whatever faults came before."""
+        auditor = self._simulation.auditor
+        with mock.patch.multiple(auditor, is_void_justified=False, faulty_regions=set()):
+            yield
+
+    async def wait_until_healthy(self):
+        """Wait until every worker owns chunks, so that no earlier fault causes a later void."""
+
+        def is_healthy():
+            leaders = self._cluster.list_leaders()
+            assignments = (
+                leaders[0].service.coordinator.context.list_assignments() if leaders else []
+            )
+            return sum(len(a.placement.workers) for a in assignments) == len(self._cluster.workers)
+
+        await self._simulation.wait_until(is_healthy, "no worker is suspended", timeout=700)
+        await self._simulation.wait_for_progress()
+
+    async def run_lasting_fault(self, name, region):
+        """Inject one of `LASTING_FAULTS` for two updates of each site."""
+        await self.wait_until_healthy()
+        await asyncio.sleep(self._scheduler.random.uniform(0, 5))
+        with self.forbid_voids():
+            if getattr(self, name)(region):
+                self.lasting_fault_count += 1
+                await self._simulation.wait_for_progress()
+                await self._simulation.wait_for_progress()
+            self.heal_region(region)
+
     def move_site(self, region, seconds):
         """Move a site to another region, with its outbox. Half of the moves restart it."""
         nodes = [site.node for site in self._simulation.workload.sites if site.node.is_running]
@@ -198,6 +268,7 @@ def run_with_regions(seed, config, scenario, features=()):
         if mask_auditor:
             mask_auditor.check_hold_reasons()
         counts.update(auditor.counts, region_faults=injector.fault_count)
+        counts.update(lasting_faults=injector.lasting_fault_count)
 
     result = schedule.run_schedule(seed, features, config=config, scenario=run_scenario)
     return replace(result, counts=result.counts | counts)
@@ -253,6 +324,10 @@ def run_region_schedule(seed, is_masked=False):
             await simulation.wait_for_progress()
             injector.heal_region(region)
             await simulation.wait_for_progress()
+        if generator.random() < 0.6 and not simulation.auditor.list_corrupt_replicas():
+            # A restricted sum of fewer than K sites leaves no choice of the root.
+            names = LASTING_FAULTS[:-1] if restrictions else LASTING_FAULTS
+            await injector.run_lasting_fault(generator.choice(names), generator.choice(REGIONS))
 
     with force_mechanisms(config, seed % 4 == 1) if seed % 2 else contextlib.nullcontext():
         return run_with_regions(seed, config, run_scenario, features)

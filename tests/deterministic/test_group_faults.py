@@ -163,7 +163,11 @@ def test_lost_group_is_kept_while_another_group_has_its_workers_node_name():
 
         def can_retire_with_address(address):
             workers = tuple(worker.replace(address=address) for worker in placement.workers)
-            with mock.patch.dict(placements, asia=placement.replace(workers=workers)):
+            state = context.state_store.state.replace(worker_groups={})  # as at feature level 4
+            with (
+                mock.patch.dict(placements, asia=placement.replace(workers=workers)),
+                mock.patch.object(context.state_store, "state", state),
+            ):
                 return context.can_retire_group("asia")
 
         assert can_retire_with_address(live_address)

@@ -162,7 +162,7 @@ async def wait_until_persisted(simulation):
     tasks = start_persisting(simulation)
     await simulation.wait_until(lambda: all(task.done() for task in tasks), "the sites persist")
     assert all(task.result() for task in tasks)
-    return set(get_context(simulation).persisted.list_ids())
+    return set(get_context(simulation).persisted.list_ids(None))
 
 
 def damage_files(simulation, node, damage):

@@ -28,7 +28,7 @@ MUTATIONS = {
         r"P\d: .*weight",
     ),
     "small_restricted_sum_crosses": Mutation(
-        {"blockfed.server.coordinator.rules.reduction._find_allowed_regions": lambda *_: {}},
+        {"blockfed.server.coordinator.rules.reduction.find_allowed_regions": lambda *_: {}},
         r"residency: the sum of \['site-2'\]",
     ),
     "site_has_no_policy": Mutation(

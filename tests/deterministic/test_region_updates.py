@@ -202,6 +202,7 @@ def test_site_is_told_before_its_upload_that_no_region_can_add_its_sum():
         simulation.workload.is_calm = True
         # The checker knows no policy, so to it every such refusal is unjustified.
         simulation.checked_promises = {f"P{number}" for number in range(1, 11)} - {"P7"}
+        simulation.auditor.faulty_regions |= {"eu", "asia"}  # one waits if both upload at once
         await wait_for_record(simulation, 4)
 
         updates = [u for index in (2, 6) for u in simulation.workload.sites[index].updates]

@@ -118,11 +118,18 @@ def test_site_that_sends_to_two_regions_counts_once():
 
 def test_region_schedules_keep_every_promise():
     results = [run_region_schedule(seed) for seed in range(8)]
-    while len(results) < 64 and not any(result.counts["voided_rounds"] for result in results):
+    names = (
+        "region_faults",
+        "lasting_faults",
+        "fallback_updates",
+        "cross_region_sums",
+        "voided_rounds",
+    )
+    while len(results) < 64 and not all(any(r.counts[n] for r in results) for n in names):
         results.append(run_region_schedule(len(results)))  # about one schedule in ten has a void
 
     assert {result.seed: result.failures for result in results if result.failures} == {}
-    for name in ("region_faults", "fallback_updates", "cross_region_sums", "voided_rounds"):
+    for name in names:
         assert any(result.counts[name] for result in results), name
 
 

@@ -64,6 +64,10 @@ class WorkerProbe(Record):
     persisted_id: SequenceId | None
 
 
+class ProbeReply(ChunkIndexes):
+    group_names: tuple[str, ...] = ()  # of the workers that answered; from protocol version 5
+
+
 class ReplicaStatus(Record):
     name: str
     stored_version: int | None  # the latest version whose chunks are all on its disk
@@ -105,7 +109,7 @@ PROBE_WORKERS = Call(
     "/v1/replica/probe-workers",
     _REPLICAS,
     WorkerProbe,
-    ChunkIndexes,
+    ProbeReply,
     max_request_bytes=MAX_RECORD_BYTES,
 )
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

@@ -24,6 +24,7 @@ from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.coordinator.rules.aggregation import Aggregation
 from blockfed.server.coordinator.rules.schedule import Schedule
 from blockfed.server.coordinator.rules.uploads import CompactedUploads
+from blockfed.server.coordinator.rules.worker_groups import list_recorded_groups, record_workers
 from blockfed.server.coordinator.state.lease_writer import LeaseWriter
 from blockfed.server.coordinator.state.masking_hints import MaskingHints
 from blockfed.server.coordinator.state.persisted import HolderIds, PersistenceTracker
@@ -146,11 +147,15 @@ class LeaderContext(LeaderTerm):
 
     def list_worker_regions(self) -> set[str | None]:
         """Return the regions of all groups but the retired ones. None is the default group's."""
-        return {group.region for group in self.list_known_groups()}
+        regions = {group.region for group in self.list_known_groups()}
+        group_names = list_recorded_groups(self.state_store.state)  # a backup has no placements
+        return regions.union(name.partition("/")[0] for name in group_names)
 
     def can_retire_group(self, name: str) -> bool:
         """Return whether the group is lost, and each of its workers is revoked or has moved."""
         group, revoked_ids = self.groups[name], self.state_store.state.revoked_credentials
+        if name in list_recorded_groups(self.state_store.state):
+            return False
         # Not node names, which the workers of several groups may share.
         live_addresses = {member.info.address for member in self.list_members() if member.report}
         has_sums = name in self.state_store.round.last_batch_ids
@@ -170,19 +175,17 @@ class LeaderContext(LeaderTerm):
         return any(other.assignment for other in self.groups.values() if other is not group)
 
     def select_upload_group(
-        self, choice: RegionChoice | None, current_name: str | None
+        self, choice: RegionChoice | None, current_name: str | None, site: str = ""
     ) -> WorkerGroup | None:
         """Return the group for an update, which stays in group `current_name` if it can."""
-        choice = choice or group_choice.NO_CHOICE
-        current = None if current_name is None else self.groups.get(current_name)
-        if current and group_choice.can_stay_in_group(current, choice):
-            return current
-        counts = self.state_store.round.group_update_counts
-        new = group_choice.select_upload_group(self.groups.values(), choice, counts)
-        if not (current and new and current.is_active and choice.allows_region(current.region)):
-            return new
-        # A move by load alone would repeat at each request, because the upload is part of the load.
-        return new if new.region != current.region and new.region in choice.preferred else current
+        return group_choice.select_upload_group(
+            self.groups.values(),
+            choice or group_choice.NO_CHOICE,
+            self.state_store.round.group_update_counts,
+            None if current_name is None else self.groups.get(current_name),
+            lambda group: group_choice.compute_penalty(group, site, get_monotonic_time()),
+            is_masked=self.federation.secure_aggregation is not None,
+        )
 
     def record_site_group(self, site: str, group: WorkerGroup) -> None:
         group.sites.add(site)
@@ -200,6 +203,12 @@ class LeaderContext(LeaderTerm):
             await self.state_store.change_state(
                 lambda state: state.replace(replica_regions=new), None
             )
+
+    async def record_worker_groups(self) -> None:
+        workers = [member.info for member in self.list_members() if member.report]
+        state = self.state_store.state
+        if record_workers(state, workers).worker_groups != state.worker_groups:
+            await self.state_store.change_state(lambda old: record_workers(old, workers), None)
 
     def get_holder_ids(self) -> HolderIds:
         placed_ids = frozenset(
@@ -219,7 +228,8 @@ class LeaderContext(LeaderTerm):
         placement = self.state_store.placements.get(group.name)
         if group.assignment or not placement or placement.worker_ids.isdisjoint(group.pool.members):
             return group.routing
-        return placement.routing
+        # The group may have been lost during an extension.
+        return placement.routing if len(placement.owners) >= len(self.layout.chunks) else None
 
     def issue_sequence_id(self) -> SequenceId:
         return SequenceId(self.leadership.epoch, next(self._sequence))
@@ -251,12 +261,34 @@ class LeaderContext(LeaderTerm):
         schedule.extend_for_sites(self.state_store.list_voided_sites(), now)
         return schedule
 
+    def await_expiring_updates(self) -> None:
+        """Extend the round for the voided updates that would be stale in the next one.
+
+        One from an earlier round needs an upload, which shows that its site is running.
+        """
+        open_round, settings = self.state_store.round, self.state_store.state.settings
+        for acceptance in self.state_store.list_pending_acceptances():
+            site = acceptance.update.site
+            upload = self.updates.get_update(site, acceptance.update.update_id).upload
+            is_current = upload or acceptance.round_number == open_round.number
+            if is_current and not open_round.can_wait(acceptance.update.base_version, settings):
+                self.await_site(site)
+
+    def await_site(self, site: str) -> None:
+        """Extend the round for `site`, even if its group is lost."""
+        for sites in self.schedule.excused_sites.values():
+            sites.discard(site)
+        if upload := self.updates.uploads_by_site.get(site):
+            upload.may_be_deferred = False
+        self.schedule.extend_for_sites([site], get_monotonic_time())
+
     def start_round(self) -> None:
         """Schedule the round that a commit has opened, and wake everyone who waits for that."""
         self.schedule, self.last_error = self.build_schedule(), None
         self.observations.record_version(self.state_store.round.parent)
         for group in self.groups.values():
             group.failure_count, group.sites = 0, set(group.uploads.by_site)
+        self.await_expiring_updates()
         self.refresh_update_bytes()
         self.set_closing(False)
         self.version_signal.notify()
@@ -339,7 +371,7 @@ class LeaderContext(LeaderTerm):
             last_batch_ids=self.state_store.round.get_last_batch_ids(group.name),
             open_batch_id=group.open_batch_id,
             live_upload_ids=None if group.is_recovering else tuple(group.uploads.by_upload_id),
-            persisted_ids=self.persisted.list_ids(),
+            persisted_ids=self.persisted.list_ids(worker.region),
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,
             is_needed=self._is_worker_needed(worker),

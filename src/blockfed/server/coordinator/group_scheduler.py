@@ -68,6 +68,8 @@ class GroupScheduler:
         if self.is_busy:
             return
         has_fallback = context.has_fallback(group)
+        if context.last_error and now >= group.suspended_until and group.pool.is_crash_looping():
+            group.suspend_workers()
         is_suspended = has_fallback and now < group.suspended_until
         if workers := [] if is_suspended else group.pool.list_eligible_workers():
             group.eligible_at = now
@@ -79,7 +81,7 @@ class GroupScheduler:
         elif group.assignment:
             group.assignment_attempt_count = 0
             context.set_assignment(group, None)
-        elif group.is_active and has_fallback and now >= self._compute_loss_time():
+        elif group.is_active and has_fallback and self._is_group_lost(now):
             self._start_step(self._deactivate_group)
 
     def start_due_batch(self, now: float, cutoff: float | None) -> bool:
@@ -141,11 +143,13 @@ class GroupScheduler:
             is_silent and seconds >= VOID_DELAY_SECONDS and self._context.has_fallback(self._group)
         )
 
-    def _compute_loss_time(self) -> float:
+    def _is_group_lost(self, now: float) -> bool:
         """If the leader itself was cut off, the workers get one timeout to register again."""
         timeout = max(self._context.federation.cluster.worker_timeout_seconds, VOID_DELAY_SECONDS)
         usual_time = self._group.eligible_at + VOID_DELAY_SECONDS
-        return max(usual_time, min(self._context.leadership.resumed_at, usual_time) + timeout)
+        loss_time = max(usual_time, min(self._context.leadership.resumed_at, usual_time) + timeout)
+        is_probed = self._group.probed_at >= self._group.eligible_at
+        return now >= loss_time and (is_probed or bool(self._group.pool.list_responsive_members()))
 
     def _start_step(self, step: Callable[[], Awaitable[None]]) -> None:
         self._step = step
@@ -170,6 +174,7 @@ class GroupScheduler:
         context, group, state_store = self._context, self._group, self._context.state_store
         if group.region and not group.is_active:
             await context.record_replica_regions()
+        await context.record_worker_groups()
         context.set_activity("the workers to take over chunks and their accumulators")
         with group.reassign_on_error():
             group.assignment_attempt_count += 1
@@ -223,6 +228,7 @@ class GroupScheduler:
             for gate in (g.fallback_gate for g in context.groups.values() if g is not group):
                 gate.defer_sites(sites, state_store.round.number, rounds.duration_seconds, now)
         await discard_accumulators(context, [group.name], "none of its workers is available")
+        context.await_expiring_updates()
         context.publish_changes(sorted(sites))
 
     async def _run_admission(self) -> NoReturn:
@@ -262,12 +268,15 @@ class GroupScheduler:
         changed_uploads, queue.changed = queue.changed, {}
         reports = [member.report for member in self._group.pool.members.values() if member.report]
         use_disks = all(map(self._group.pool.has_usable_disk, assignment.placement.workers))
+        gate = self._group.fallback_gate
         for upload in assignment.admission.select_uploads(
-            changed_uploads, now, context.schedule.deadline - now, reports, use_disks=use_disks
+            changed_uploads,
+            now,
+            context.schedule.deadline - now,
+            reports,
+            use_disks=use_disks,
+            is_deferred=lambda u: u.may_be_deferred and gate.is_deferred(u.site, now),
         ):
-            if upload.may_be_deferred and self._group.fallback_gate.is_deferred(upload.site, now):
-                upload.is_slow = False
-                continue
             claims = GrantClaims(
                 upload_id=context.issue_sequence_id(),
                 site=upload.site,

@@ -27,6 +27,7 @@ from blockfed.server.coordinator.rounds.commit import (
 )
 from blockfed.server.coordinator.rounds.extension import commit_extension
 from blockfed.server.coordinator.rounds.prefetch import CandidatePrefetcher
+from blockfed.server.coordinator.rounds.reachability import monitor_silent_groups
 from blockfed.server.coordinator.rounds.reduction import Reducer
 from blockfed.server.coordinator.rules.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.rules.seal import RoundSnapshot, seal_round
@@ -61,6 +62,7 @@ class RoundScheduler:
                 monitor_failed_replays(context),
                 run_repairs(context),
                 self._maintain_regions(),
+                monitor_silent_groups(context),
                 *context.aggregation.list_control_loops(),
             )
         finally:
@@ -81,6 +83,7 @@ class RoundScheduler:
             await asyncio.sleep(REGION_CHECK_SECONDS if has_all_regions() else REGION_RETRY_SECONDS)
             if any(group.region for group in context.groups.values()):
                 await context.record_replica_regions()
+            await context.record_worker_groups()
             for name in list(filter(context.can_retire_group, context.state_store.placements)):
                 await context.state_store.delete_placement(
                     name, partial(context.can_retire_group, name)
@@ -171,6 +174,8 @@ class RoundScheduler:
 
     async def _commit_round(self) -> None:
         context, state_store, sealed = self._context, self._context.state_store, self._seal_round()
+        if await self._reducer.defer_conflicting_updates(sealed):
+            return
         sites, finish_reason = set(sealed.round.updates), state_store.state.finish_reason
         if sealed.round.is_sealed:  # the blocks of a member that is already revoked are held
             sites &= state_store.sites.keys()
@@ -217,9 +222,9 @@ class RoundScheduler:
     def _get_cutoff(self, now: float) -> float | None:
         state_store = self._context.state_store
         accepted_sites, is_paused = state_store.round.updates, state_store.is_idle
-        if state_store.round.reduced_update_ids:
+        if state_store.round.reduced_update_ids or state_store.round.deferred_sites:
             uploads = state_store.updates.uploads_by_site.values()
-            self._context.schedule.excused_sites[None] = {
+            self._context.schedule.excused_sites[None] = state_store.round.deferred_sites | {
                 upload.site for upload in uploads if not state_store.round.can_accept_upload(upload)
             }
         is_complete = is_transition_due(state_store) or (

@@ -7,7 +7,7 @@ from blockfed.server.coordinator.context import LeaderContext
 def describe_regions(context: LeaderContext) -> dict[str, RegionStatus]:
     replica_regions = context.state_store.state.replica_regions
     update_counts = context.state_store.round.group_update_counts
-    names = {group.region for group in context.list_known_groups() if group.region}
+    names = set(filter(None, context.list_worker_regions()))
     regions = {}
     for name in sorted(names.union(replica_regions.values())):
         groups = [group for group in context.list_known_groups() if group.region == name]
@@ -16,7 +16,7 @@ def describe_regions(context: LeaderContext) -> dict[str, RegionStatus]:
             replica_names=tuple(replica_names),
             worker_count=sum(len(g.assignment.placement.workers) for g in groups if g.assignment),
             accepted_update_count=sum(update_counts[group.name] for group in groups),
-            is_lost=bool(groups) and not any(group.is_active for group in groups),
+            is_lost=name in names and not any(group.is_active for group in groups),
             has_replica_majority=2 * len(replica_names) >= len(context.replicas),
         )
     return regions

@@ -103,7 +103,7 @@ async def _locate_accumulators(context: LeaderContext, group: WorkerGroup) -> Ho
     if len(holders) == len(indexes):
         return holders
     if not group.pool.list_responsive_members() and context.has_fallback(group):
-        return None  # an election would delay the other groups, and a follower may not reach them
+        return None  # `monitor_silent_groups` asks the followers
     follower, _ = await asyncio.gather(
         context.prober.find_follower(context.build_worker_probe(group), indexes),
         asyncio.sleep(VOID_DELAY_SECONDS),

@@ -2,13 +2,13 @@
 
 import asyncio
 import logging
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
 
-from blockfed.concurrency import get_monotonic_time, run_all
+from blockfed.concurrency import run_all
 from blockfed.model.ledger import HoldReason
 from blockfed.model.manifest import StoredChunk
+from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import Routing
 from blockfed.protocol.workers import (
@@ -24,12 +24,14 @@ from blockfed.protocol.workers import (
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import BatchRecord
 from blockfed.server.coordinator.rounds.commit import Candidate, build_round_version
-from blockfed.server.coordinator.rules.reduction import Link, list_root_candidates, select_root
+from blockfed.server.coordinator.rules.reduction import select_roots
+from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
+from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.group import Assignment
+from blockfed.server.coordinator.workers.group_links import GroupLinks
+from blockfed.server.coordinator.workers.pool import RemoteTransferError
 
-LINK_FAILURE_LIFETIME_SECONDS = 1800  # each new attempt on a broken link delays a commit
-MAX_LINK_FAILURES_PER_ROUND = 2  # a link gets its second attempt only if every root has failed
 DISTRIBUTE_TIMEOUT_SECONDS = 3
 
 Assignments = Mapping[str, Assignment]  # by group name
@@ -38,17 +40,24 @@ Roots = Mapping[int, str]  # by the index of a chunk that advances: a group name
 logger = logging.getLogger(__name__)
 
 
-class _LinkFailure(NamedTuple):
-    link: Link
-    source_id: str  # the worker whose sums could not be read
-    round_number: int
-    failed_at: float
-
-
 class Reducer:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
-        self._failures: list[_LinkFailure] = []
+        self._links = GroupLinks(context.groups)
+
+    async def defer_conflicting_updates(self, sealed: RoundSnapshot) -> bool:
+        """Move the updates whose policies would hold a block to the next round. True if any did."""
+        context = self._context
+        regions = [assignment.group.region for assignment in context.list_assignments()]
+        if sites := select_deferred_sites(sealed, regions):
+            context.state_store.round.deferred_sites |= sites
+            cause = (
+                f"the updates of {format_names(sites)} wait for the next round, because their "
+                "allowed_regions conflict with those of other sites"
+            )
+            group_names = {context.updates.members[site].group_name for site in sites}
+            await discard_accumulators(context, group_names, cause)
+        return bool(sites)
 
     async def finalize_round(self, sealed: RoundSnapshot) -> Candidate:
         """Have the workers compute the new chunks. No group may run a step meanwhile."""
@@ -57,12 +66,15 @@ class Reducer:
         if names := sorted(sealed.round.last_batch_ids.keys() - assignments.keys()):
             raise RequestError(ErrorCode.MISSING_STATE, f"groups {names} have sums, but no workers")
         regions = {name: assignment.group.region for name, assignment in assignments.items()}
-        candidates = list_root_candidates(sealed, regions, self._count_failures(assignments))
-        excluded_blocks = [block for block, names in candidates.items() if not names]
+        candidates = select_roots(sealed, regions, self._links.count_failures())
+        chunks = context.layout.chunks
+        excluded_blocks = {chunks[i].block for i, name in candidates.items() if name is None}
         sealed = sealed.hold_blocks(excluded_blocks, HoldReason.REGION_POLICY)
-        buffer_only_blocks = sealed.buffer_weights.keys() - sealed.parameter_weights.keys()
-        chunks = context.layout.get_trainable_chunks(sealed.buffer_weights, buffer_only_blocks)
-        roots = {chunk.index: select_root(candidates[chunk.block], chunk.index) for chunk in chunks}
+        roots = {
+            index: name
+            for index, name in candidates.items()
+            if name is not None and chunks[index].block not in excluded_blocks
+        }
         if roots and context.spans_regions and not context.state_store.round.may_defer_uploads:
             # Before the first sum is sent, so that a later leader defers the same uploads.
             start = BatchRecord(batch_id=context.issue_sequence_id(), starts_reduction=True)
@@ -123,35 +135,11 @@ class Reducer:
                     placement.workers, FINALIZE, build_command, bytes_per_worker=size
                 )
         except RequestError as error:
-            for other in others if error.code is ErrorCode.PEER_UNREACHABLE else ():
-                if error.node and error.node in other.placement.worker_ids:
-                    self._record_failure((name, other.group.name), error.node)
+            if isinstance(error, RemoteTransferError):
+                self._links.record_failure(error, context.state_store.round)
             for other in others if error.code is ErrorCode.MISSING_STATE else ():
                 other.group.is_assignment_valid = False  # the missing sum may be that group's
             raise
-
-    def _count_failures(self, assignments: Assignments) -> Counter[Link]:
-        """Also forget the old failures, and those that the loss of one worker explains."""
-        oldest_time = get_monotonic_time() - LINK_FAILURE_LIFETIME_SECONDS
-        self._failures = [
-            failure
-            for failure in self._failures
-            if failure.failed_at > oldest_time
-            and any(failure.source_id in a.placement.worker_ids for a in assignments.values())
-        ]
-        return Counter(failure.link for failure in self._failures)
-
-    def _record_failure(self, link: Link, source_id: str) -> None:
-        """Once no root avoids `link`, give up its group with fewer updates."""
-        open_round = self._context.state_store.round
-        self._failures.append(
-            _LinkFailure(link, source_id, open_round.number, get_monotonic_time())
-        )
-        count = sum((f.link, f.round_number) == (link, open_round.number) for f in self._failures)
-        if count >= MAX_LINK_FAILURES_PER_ROUND:
-            name = min(link, key=open_round.group_update_counts.__getitem__)
-            logger.warning("group %r is suspended: %r cannot read the sums of %r", name, *link)
-            self._context.groups[name].suspend_workers()
 
 
 def _locate_sums(source: Assignment, sealed: RoundSnapshot, indexes: Sequence[int]) -> RemoteSums:

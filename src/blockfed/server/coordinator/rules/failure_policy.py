@@ -12,6 +12,8 @@ accumulators from its backup. A suspicion never voids a round.
   from 30 s to 10 minutes.
 - Two worker machines cannot reach each other: The one that has failed with more machines is
   suspended, for 20 s and then four times as long each time, up to 10 minutes.
+- Sums do not cross between groups, whichever adds them: The machine that those failures share is
+  suspended from 60 s, if its group has another. Otherwise a whole group is, for 60 s.
 - A worker is suspended once its delays or pauses add up to 8 s, or a step takes 20 s.
 """
 
@@ -39,6 +41,7 @@ BASE_TIMEOUT_SECONDS = 6  # a longer `worker_timeout` lengthens each first suspe
 class Fault(Enum):
     FAILED_COMMAND = auto()
     FAILED_MACHINE = auto()
+    FAILED_REMOTE_LINK = auto()
     CRASH_LOOP = auto()
     REPORTED_UNREACHABLE = auto()
     STRAGGLER = auto()
@@ -48,6 +51,7 @@ FIRST_SUSPENSION_SECONDS = {
     Fault.FAILED_COMMAND: 5,
     Fault.FAILED_MACHINE: 20,  # longer than the timeout that each new attempt costs
     Fault.CRASH_LOOP: 30,
+    Fault.FAILED_REMOTE_LINK: 60,  # longer than the rest of a commit
     Fault.REPORTED_UNREACHABLE: 60,  # each new attempt costs every site a timeout
     Fault.STRAGGLER: 150,  # longer than the rest of a round's transfers
 }

@@ -62,6 +62,8 @@ class OpenRound:
         self.sealed_sections: tuple[SectionId, ...] = ()
         # By site, once a commit has begun to send sums across regions: the updates in those sums.
         self.reduced_update_ids: dict[str, str] = {}
+        # Soft state: those whose voided updates conflict with others' `allowed_regions`.
+        self.deferred_sites: set[str] = set()
 
     @property
     def is_sealed(self) -> bool:
@@ -86,6 +88,10 @@ class OpenRound:
         """Return the rounds since a version. An extension must not expire the updates in flight."""
         extension_count = sum(e.version_number > base_number for e in self.layout.extensions)
         return self.number - 1 - base_number - extension_count
+
+    def can_wait(self, base_number: int, settings: Settings) -> bool:
+        """Return whether an update from version `base_number` could count in the next round."""
+        return self.compute_age(base_number) < settings.rounds.max_staleness
 
     @property
     def may_defer_uploads(self) -> bool:

@@ -49,8 +49,12 @@ class PersistenceTracker:
     def list_unchecked_updates(self) -> list[PersistedUpdate]:
         return [u for u in self.updates.values() if u.persisted_id not in self.checked_ids]
 
-    def list_ids(self) -> tuple[SequenceId, ...]:
-        return tuple(update.persisted_id for update in self.list_updates())
+    def list_ids(self, region: str | None) -> tuple[SequenceId, ...]:
+        """Return those of the updates whose files a worker in `region` may keep."""
+        updates = (
+            u for u in self.list_updates() if not u.regions or u.regions.allows_region(region)
+        )
+        return tuple(update.persisted_id for update in updates)
 
     async def save_update(self, update: PersistedUpdate) -> None:
         """Record `update`, unless it is removed first. Concurrent calls share a transaction."""

@@ -60,17 +60,17 @@ def _may_have_sites(context: LeaderContext, region: str | None, block: str, coun
 def _collect_restrictions(
     context: LeaderContext, excluded_site: str, block: str
 ) -> dict[str | None, list[Collection[str]]]:
-    """Return, by region, the `allowed_regions` of the accepted and pending updates of `block`."""
+    """Return, by region, the `allowed_regions` of the accepted updates of `block`."""
     # Once the open round's sums have crossed, a new upload counts in the next round.
     members = () if context.state_store.round.may_defer_uploads else context.updates.members.items()
-    uploads = context.updates.uploads_by_site.items()
     restrictions: dict[str | None, list[Collection[str]]] = defaultdict(list)
-    for site, group_name, regions, counts in itertools.chain(
-        ((s, m.group_name, m.allowed_regions, m.update.example_counts) for s, m in members),
-        ((s, u.group_name, u.allowed_regions, u.declaration.example_counts) for s, u in uploads),
-    ):
-        if regions and site != excluded_site and block in counts:
-            restrictions[_get_region(context, group_name)].append(regions)
+    for site, member in members:
+        if (
+            member.allowed_regions
+            and site != excluded_site
+            and block in member.update.example_counts
+        ):
+            restrictions[_get_region(context, member.group_name)].append(member.allowed_regions)
     return restrictions
 
 

@@ -42,8 +42,10 @@ async def advance_update(
         if not (fault or state_store.check_declaration(site, declaration)):
             upload = context.updates.uploads_by_site.get(site.name)
             upload = upload if upload and upload.declaration == declaration else None
+            if upload and request.unreachable_workers:
+                _record_unreachable_group(context, upload, request.unreachable_workers)
             group = required_group or context.select_upload_group(
-                request.regions, upload.group_name if upload else None
+                request.regions, upload.group_name if upload else None, site.name
             )
             if upload and (upload.completion or (group and group.name == upload.group_name)):
                 return _advance_upload(context, upload, request)
@@ -71,6 +73,15 @@ async def advance_update(
     return status
 
 
+def _record_unreachable_group(
+    context: LeaderContext, upload: PendingUpload, addresses: Collection[Address]
+) -> None:
+    """Have the site prefer other groups once its last two plans have failed at every worker."""
+    group = context.groups[upload.group_name]
+    if group.routing and {*addresses, *upload.avoided_workers}.issuperset(group.routing.addresses):
+        group.unreachable_at[upload.site] = get_monotonic_time()
+
+
 def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Declaration) -> bool:
     """A site's second update waits until its first is final, or abandoned by its process."""
     open_round, other = context.state_store.round, context.updates.uploads_by_site.get(site.name)
@@ -78,7 +89,7 @@ def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Dec
         return False
     if open_round.has_lost_updates and not open_round.has_sealed_update(site.name, declaration):
         return False
-    return site.name not in open_round.updates
+    return site.name not in open_round.updates and site.name not in open_round.deferred_sites
 
 
 def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool:
@@ -95,10 +106,13 @@ def _start_upload(
     # In the first round of a term, it may have waited under other leaders since its base.
     if (round_number := context.state_store.round.number) > context.first_round_number:
         upload.declared_staleness = round_number - 1 - declaration.base.number
+    settings = context.state_store.state.settings
+    can_wait = context.state_store.round.can_wait(declaration.base.number, settings)
+    if not can_wait and context.state_store.find_acceptance(site.name, declaration):
+        context.await_site(site.name)
     if context.schedule.is_excused(site.name):  # it queues behind the sites that the round awaits
         upload.declared_staleness = round_number - declaration.base.number
-        age = context.state_store.round.compute_age(declaration.base.number)
-        upload.may_be_deferred = age < context.state_store.state.settings.rounds.max_staleness
+        upload.may_be_deferred = can_wait
     context.updates.start_upload(upload)
     group.admission_signal.notify()
     return upload

@@ -19,7 +19,7 @@ import functools
 import heapq
 import itertools
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -97,11 +97,12 @@ class Admission:
         reports: Collection[WorkerReport],
         *,
         use_disks: bool = True,
+        is_deferred: Callable[[PendingUpload], bool] = lambda _: False,
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and set their `is_slow`.
 
         `changed_uploads` has at least those that were added, changed or removed since the last
-        call. Each overdue one among them moves to the disk budget.
+        call. Each overdue one among them moves to the disk budget. A deferred one reserves nothing.
         """
         uploads, deadline = dict.fromkeys(changed_uploads), now + seconds_to_deadline
         if abs(deadline - self._deadline) > DEADLINE_TOLERANCE_SECONDS:
@@ -129,6 +130,8 @@ class Admission:
             if (cohort := demand.priority[0]) > last_cohort:
                 break
             upload, size, seconds = demand.upload, demand.size, demand.seconds
+            if is_deferred(upload):
+                continue
             if demand.needs_disk:
                 is_late = seconds > max(seconds_to_deadline, SLOW_UPLOAD_SECONDS)
                 if (kind := (id(size), is_late, is_memory_full)) in deferred_kinds:

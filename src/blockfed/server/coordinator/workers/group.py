@@ -48,6 +48,7 @@ class WorkerGroup:
         self.is_active = False  # it gets uploads: from its first placement until its loss
         self.is_recovering = False  # still collecting the grants of earlier leaders
         self.sites: set[str] = set()  # those that have used it in the open round
+        self.unreachable_at: dict[str, float] = {}  # by site: its last report of every worker
         self.fallback_gate = FallbackGate()
         self.suspended_until = -math.inf
         self.failure_count = 0  # of its steps, since the last batch or commit
@@ -56,12 +57,17 @@ class WorkerGroup:
         self.admission_signal = Signal()  # an upload may be admissible
         self.assignment_signal = Signal()  # `assignment` has changed
         self.eligible_at = get_monotonic_time()  # when a worker was last known to be eligible
+        self.probed_at = -math.inf  # when the followers last reported on it, while it was silent
         self.assignment_attempt_count = 0  # since the last success
         self.is_assignment_valid = False
 
     @property
     def routing(self) -> Routing | None:
         return self.assignment.placement.routing if self.assignment else None
+
+    def can_stage_update(self) -> bool:
+        workers = self.assignment.placement.workers if self.assignment else ()
+        return all(map(self.pool.can_stage_update, workers))
 
     def is_assigned_to(self, worker_ids: set[str]) -> bool:
         assignment = self.assignment if self.is_assignment_valid else None

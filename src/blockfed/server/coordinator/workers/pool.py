@@ -47,6 +47,12 @@ LATENCY_SMOOTHING = 0.1
 logger = logging.getLogger(__name__)
 
 
+class RemoteTransferError(RequestError):
+    """`caller` could not read from worker `node`, which is not in its pool."""
+
+    caller: WorkerInfo
+
+
 @dataclass(eq=False)
 class WorkerEntry(Evidence):
     is_waiting: bool = False  # for the answer to a reconcile
@@ -171,14 +177,21 @@ class WorkerPool:
         raise RequestError(ErrorCode.UNREACHABLE, "every worker of a group is lost")
 
     def list_crash_looping_nodes(self) -> list[str]:
+        return sorted({address.node for address in self._list_crash_looping_addresses()})
+
+    def is_crash_looping(self) -> bool:
+        """Return whether every worker that answers has restarted repeatedly."""
+        addresses = {member.info.address for member in self.list_responsive_members()}
+        return bool(addresses) and addresses <= self._list_crash_looping_addresses()
+
+    def _list_crash_looping_addresses(self) -> set[Address]:
         now = get_monotonic_time()
-        nodes = {
-            address.node
+        return {
+            address
             for address, start in self._process_starts.items()
             if start.restart_count >= CRASH_LOOP_RESTART_COUNT
             and now < start.registered_at + min(start.stable_seconds, MAX_SUSPENSION_SECONDS)
         }
-        return sorted(nodes)
 
     def is_disconnected(self, machine: str) -> bool:
         """Return whether other machines answer, and the link to each one has failed."""
@@ -228,6 +241,10 @@ class WorkerPool:
             return await run_until_first(call, self._raise_when_lost(member))
         except RequestError as error:
             if error.code is ErrorCode.PEER_UNREACHABLE:
+                if error.node not in self.members:
+                    remote_error = RemoteTransferError(error.code, error.detail, error.node)
+                    remote_error.caller = member.info
+                    raise remote_error from None
                 self.report_link_failure(command.worker_id, error.node or "", str(error))
             elif error.code is ErrorCode.NO_QUORUM:  # of the mask service, or only as seen by it
                 detail = f"worker {member.info.address}: {error.detail}"

@@ -7,7 +7,12 @@ from typing import TypeVar
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.persistence import LIST_PERSISTED, ListPersisted
-from blockfed.protocol.replicas import PROBE_WORKERS, RECONCILE_TIMEOUT_SECONDS, WorkerProbe
+from blockfed.protocol.replicas import (
+    PROBE_WORKERS,
+    RECONCILE_TIMEOUT_SECONDS,
+    ProbeReply,
+    WorkerProbe,
+)
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Request
 from blockfed.protocol.sites import ChunkIndexes
 from blockfed.protocol.workers import LIST_ACCUMULATORS, ListAccumulators, WorkerInfo
@@ -58,10 +63,10 @@ class WorkerProber:
         )
         return last_time - own_time
 
-    async def list_reachable_chunks(self, _: Peer, probe: WorkerProbe) -> ChunkIndexes:
-        """Return the chunks that this replica would find as the leader."""
+    async def list_reachable_chunks(self, _: Peer, probe: WorkerProbe) -> ProbeReply:
+        """Return the chunks and the groups that this replica would find as the leader."""
         if self._election.leader is None:  # without a quorum, it cannot take over
-            return ChunkIndexes(chunk_indexes=())
+            return ProbeReply(chunk_indexes=())
         self._expire_registrations()
         workers = {
             worker.worker_id: worker
@@ -69,16 +74,29 @@ class WorkerProber:
             if worker.protocol_version >= probe.feature_level
         }
         listings = await run_all(self._list_chunks(worker, probe) for worker in workers.values())
-        return ChunkIndexes(chunk_indexes=tuple(sorted(set[int]().union(*listings))))
+        found = {
+            w: listing for w, listing in zip(workers.values(), listings, strict=True) if listing
+        }
+        return ProbeReply(
+            chunk_indexes=tuple(sorted({i for f in found.values() for i in f.chunk_indexes})),
+            group_names=tuple(sorted({worker.group_name for worker in found})),
+        )
 
     async def find_follower(self, probe: WorkerProbe, indexes: Collection[int]) -> str | None:
         """Return the name of a follower that finds every chunk of `indexes`."""
-        listings = await run_all(
+        replies = (await self._probe_followers(probe)).items()
+        return next((name for name, r in replies if {*r.chunk_indexes}.issuperset(indexes)), None)
+
+    async def list_reached_groups(self, probe: WorkerProbe) -> dict[str, set[str]]:
+        """Return, by the name of a follower, the groups in which it reaches a worker."""
+        return {n: set(r.group_names) for n, r in (await self._probe_followers(probe)).items()}
+
+    async def _probe_followers(self, probe: WorkerProbe) -> dict[str, ProbeReply]:
+        replies = await run_all(
             self._request_listing(address, PROBE_WORKERS, probe, PROBE_TIMEOUT_SECONDS)
             for address in self._peers
         )
-        pairs = zip(self._peers, listings, strict=True)
-        return next((address.node for address, found in pairs if found.issuperset(indexes)), None)
+        return {a.node: reply for a, reply in zip(self._peers, replies, strict=True) if reply}
 
     def resign_for_follower(self, follower: str, subject: str, round_number: int) -> None:
         """End the term, unless this replica has done so too often in round `round_number`."""
@@ -97,7 +115,7 @@ class WorkerProber:
                 return
             del self._registrations[worker.worker_id]
 
-    async def _list_chunks(self, worker: WorkerInfo, probe: WorkerProbe) -> set[int]:
+    async def _list_chunks(self, worker: WorkerInfo, probe: WorkerProbe) -> ChunkIndexes | None:
         sequence_id, worker_id, timeout = (
             probe.sequence_id,
             worker.worker_id,
@@ -115,9 +133,8 @@ class WorkerProber:
 
     async def _request_listing(
         self, address: Address, endpoint: Call[Request, Listing], request: Request, timeout: float
-    ) -> set[int]:
+    ) -> Listing | None:
         try:
-            reply = await self._network.call(address, endpoint, request, timeout)
+            return await self._network.call(address, endpoint, request, timeout)
         except RequestError:
-            return set()
-        return set(reply.chunk_indexes)
+            return None

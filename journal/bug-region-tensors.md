@@ -1,0 +1,33 @@
+# One site's tensor crossed regions, and two policies held a block for all
+
+**Found by** independent tests of regions and of the recorded server bugs, by a model.
+
+**Symptom.**
+
+- If only one of a region's K sites changed a layer, its exact weighted delta reached the workers of excluded regions.
+- One site each of two disjoint policies held a block in every round, beside K unrestricted sites.
+- Subgroups split a region's sites into sums below K, with the same hold.
+- An abandoned upload made the leader refuse another region's update for good.
+- A worker that moved to an excluded region kept a restricted update's persisted files.
+
+**Cause.** The roots counted the sites that declared a block, and ignored `unchanged_mask`. A conflict had no outcome but the hold,
+and the check before an upload took pending uploads for certain. Each worker was told to keep every persisted update.
+
+**Fix.** `rules/residency.py` counts, for each tensor, the sites of a group that changed it, and restricts each chunk's root on its own.
+At the close, a conflict that holds a block moves one side to the next round, if the block then has K contributors: that group is voided,
+and its other sites resend. The newest bases wait, so two sites take turns. Restricted, unmasked updates of a region share one subgroup.
+Only accepted updates cause a refusal, and a worker keeps only the files that its region may have.
+
+These options were rejected on paper:
+
+| Option | Reason |
+|---|---|
+| Refuse the later update | A region's first site is always below K. With staggered arrivals, most rounds would lose updates that count today. |
+| Let the later update wait before its acceptance | `submit_update` would block until K sites of its region have uploaded, also in rounds that end without a conflict. |
+| Count by region, over its subgroups | Each subgroup's sum travels alone, so one below K would cross. |
+| Pass a sum from region to region | Each could subtract what it has passed on from the version. |
+
+**Cost.** In a round with a conflict, one group resends, and the round is extended for it by up to 120 s. The deferred site's next update waits for that outcome.
+Restricted sites no longer spread over subgroups. If both sides are at `max_staleness`, a deferral would end an accepted update, so **the block is still held**.
+
+**Test.** `tests/coordinator/test_tensor_residency.py` and `tests/deterministic/test_region_conflicts.py`. The remaining hold is in `tests/known_issues/test_regions.py`.

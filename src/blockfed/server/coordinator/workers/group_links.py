@@ -1,0 +1,112 @@
+"""Finds what failed transfers of sums between groups have in common: a machine, or else a group.
+
+See journal/bug-region-blame.md.
+"""
+
+import logging
+from collections import Counter
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from blockfed.concurrency import get_monotonic_time
+from blockfed.protocol.workers import WorkerInfo
+from blockfed.server.coordinator.rules.failure_policy import Fault
+from blockfed.server.coordinator.rules.reduction import Link
+from blockfed.server.coordinator.rules.round import OpenRound
+from blockfed.server.coordinator.workers.group import WorkerGroup
+from blockfed.server.coordinator.workers.pool import RemoteTransferError
+
+FAILURE_LIFETIME_SECONDS = 1800  # each new attempt on a broken link delays a commit
+MIN_FAILURE_COUNT = 2  # a link gets its second attempt only if every root has failed
+
+Machine = tuple[str, str]  # the name of a group, and that of one of its machines
+
+logger = logging.getLogger(__name__)
+
+
+class _Failure(NamedTuple):
+    ends: tuple[WorkerInfo, WorkerInfo]  # the reader of the sums, and their holder
+    round_number: int
+    failed_at: float
+
+    @property
+    def link(self) -> Link:
+        return self.ends[0].group_name, self.ends[1].group_name
+
+    @property
+    def machines(self) -> set[Machine]:
+        return set(map(_get_machine, self.ends))
+
+
+class GroupLinks:
+    def __init__(self, groups: Mapping[str, WorkerGroup]) -> None:
+        self._groups = groups
+        self._failures: list[_Failure] = []
+
+    def count_failures(self) -> Counter[Link]:
+        """Return the recent failures between workers that still own chunks."""
+        self._expire_failures()
+        assignments = filter(None, (group.assignment for group in self._groups.values()))
+        worker_ids = set[str]().union(*(a.placement.worker_ids for a in assignments))
+        return Counter(
+            f.link for f in self._failures if all(end.worker_id in worker_ids for end in f.ends)
+        )
+
+    def record_failure(self, error: RemoteTransferError, open_round: OpenRound) -> None:
+        """Once no root avoids the link, suspend a machine. Suspend a group if that cannot help."""
+        members = (g.pool.members.get(error.node or "") for g in self._groups.values())
+        if (holder := next(filter(None, members), None)) is None:
+            return
+        failure = _Failure((error.caller, holder.info), open_round.number, get_monotonic_time())
+        self._failures.append(failure)
+        self._expire_failures()
+        repeats = [f for f in self._failures if f.link == failure.link]
+        if failure not in repeats or len(repeats) < MIN_FAILURE_COUNT:
+            return
+        current = [
+            f
+            for f in self._failures
+            if f.round_number == open_round.number and set(f.link) == set(failure.link)
+        ]
+        common_ends = [
+            end for end in failure.ends if all(_get_machine(end) in f.machines for f in current)
+        ]
+        if ends := list(filter(self._has_replacement, common_ends)):
+            worker = max(ends, key=lambda end: self._count_partners(_get_machine(end)))
+            pool = self._groups[worker.group_name].pool
+            pool.suspend_machine(worker.worker_id, str(error), Fault.FAILED_REMOTE_LINK)
+        elif sum(f in current for f in repeats) >= MIN_FAILURE_COUNT:
+            name = min(
+                (end.group_name for end in common_ends or failure.ends),
+                key=lambda name: (-self._count_peers(name), open_round.group_update_counts[name]),
+            )
+            logger.warning("group %r is suspended: %r cannot read from %r", name, *failure.link)
+            self._groups[name].suspend_workers()
+
+    def _has_replacement(self, worker: WorkerInfo) -> bool:
+        members = self._groups[worker.group_name].pool.members.values()
+        return any(
+            member.report and not member.report.is_draining
+            for member in members
+            if member.info.machine != worker.machine
+        )
+
+    def _count_partners(self, machine: Machine) -> int:
+        return len({m for f in self._failures if machine in f.machines for m in f.machines})
+
+    def _count_peers(self, group_name: str) -> int:
+        return len({name for f in self._failures if group_name in f.link for name in f.link})
+
+    def _expire_failures(self) -> None:
+        """Also forget those that the loss of a worker explains."""
+        oldest_time = get_monotonic_time() - FAILURE_LIFETIME_SECONDS
+        self._failures = [
+            failure
+            for failure in self._failures
+            if failure.failed_at > oldest_time
+            and all(w.worker_id in self._groups[w.group_name].pool.members for w in failure.ends)
+        ]
+
+
+def _get_machine(worker: WorkerInfo) -> Machine:
+    return worker.group_name, worker.machine

@@ -1,0 +1,181 @@
+"""A fault of one machine or link voids no group, and one that cannot work stops no other."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from blockfed.protocol import membership, workers
+from blockfed.protocol.regions import GET_REGIONS
+from blockfed.protocol.rpc import Empty
+from blockfed.server.coordinator.records import PLACEMENT_PREFIX
+from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
+from tests.deterministic.test_group_faults import accept_all_sites, get_context, list_workers
+from tests.deterministic.test_operator_commands import wait_for_record
+from tests.deterministic.test_persistence import set_paused
+from tests.deterministic.test_regions import run_scenario, select_region
+from tests.deterministic.test_regressions import connect_operator
+
+SUBGROUP_LOCATIONS = ("us/a", "us/a", "us/b", "us/b", "eu", "eu")
+
+
+def block_links(simulation, nodes, others):
+    simulation.region_injector.block_links(nodes, others)
+    simulation.region_injector.block_links(others, nodes)
+
+
+def list_placed_nodes(simulation):
+    assignments = get_context(simulation).list_assignments()
+    return {worker.address.node for a in assignments for worker in a.placement.workers}
+
+
+@pytest.mark.parametrize("region", REGIONS)
+def test_machine_without_a_route_to_other_regions_is_suspended(region):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        node, *_ = list_workers(simulation, region)
+        block_links(
+            simulation, [node], [n for n in simulation.cluster.workers if n.region != region]
+        )
+
+        await set_paused(simulation, False)
+        record = await wait_for_record(simulation, number)
+
+        assert len(record.ledger.updates) == len(simulation.workload.sites)
+        assert node.name not in list_placed_nodes(simulation)
+        simulation.region_injector.heal_region(region)
+
+    assert run_scenario(scenario).counts["voided_rounds"] == 0
+
+
+def test_group_whose_only_machine_has_no_route_is_suspended_although_it_has_more_updates():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.auditor.faulty_regions.add("us")
+        node, *others = simulation.cluster.workers
+        block_links(simulation, [node], others)
+
+        await simulation.wait_for_progress()
+        simulation.region_injector.heal_region("us")
+
+    assert run_scenario(scenario, worker_locations=REGIONS).counts["voided_rounds"] > 0
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_resigns_for_the_follower_that_reaches_every_region(seed):
+    async def scenario(simulation):
+        number, injector = await accept_all_sites(simulation), simulation.region_injector
+        regions = [select_region(simulation, has_leader) for has_leader in (True, False)]
+        block_links(simulation, *map(injector.list_nodes, regions))
+
+        await asyncio.sleep(60)
+        await set_paused(simulation, False)
+        record = await wait_for_record(simulation, number)
+
+        assert simulation.cluster.find_leader().region not in regions
+        assert len(record.ledger.updates) == len(simulation.workload.sites)
+        injector.heal_region(regions[0])
+
+    assert run_scenario(scenario, seed).counts["voided_rounds"] == 0
+
+
+def test_region_that_returns_behind_a_failed_link_is_used_again():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        injector, region = simulation.region_injector, select_region(simulation, False)
+        injector.inject_fault("cut_region_power", region, 20)
+        regions = region, select_region(simulation, True)
+        block_links(simulation, *map(injector.list_nodes, regions))
+        await asyncio.sleep(80)
+
+        assert len(list_placed_nodes(simulation)) == len(simulation.cluster.workers)
+        injector.heal_region(region)
+
+    run_scenario(scenario)
+
+
+def test_rounds_commit_while_a_regions_workers_crash_in_each_commit():
+    async def scenario(simulation):
+        def crash_workers(step, is_reply, _caller, callee, _message):
+            if step == workers.FINALIZE.path and not is_reply and callee.region == "eu":
+                for node in list_workers(simulation, "eu"):
+                    if node.is_running:
+                        simulation.injector.crash_node(node, 0.2)
+
+        await simulation.wait_for_progress()
+        simulation.auditor.faulty_regions.add("eu")
+        simulation.cluster.fabric.step_observers.append(crash_workers)
+        await simulation.wait_for_progress()
+        simulation.cluster.fabric.step_observers.remove(crash_workers)
+
+    run_scenario(scenario)
+
+
+def test_sites_avoid_a_region_whose_budgets_are_too_small():
+    async def scenario(simulation):
+        cluster = simulation.cluster
+        await wait_for_record(simulation, 1)
+        simulation.auditor.faulty_regions.add("eu")
+        cluster.config = replace(cluster.config, staging_memory_bytes=64, staging_disk_bytes=64)
+        for node in list_workers(simulation, "eu"):
+            simulation.injector.crash_node(node, 0.2)
+
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario)
+
+
+def test_site_leaves_a_subgroup_that_it_cannot_reach():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        nodes = [node for node in simulation.cluster.workers if node.location == "us/a"]
+        block_links(simulation, [simulation.workload.sites[1].node], nodes)
+
+        await simulation.wait_for_progress()
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario, worker_locations=SUBGROUP_LOCATIONS, allowed_regions={"site-1": ("us",)})
+
+
+@pytest.mark.parametrize("has_placement", [True, False], ids=["reboot", "as after a restore"])
+def test_region_with_an_unrevoked_worker_is_not_forgotten(has_placement):
+    async def scenario(simulation):
+        operator, cluster = connect_operator(simulation), simulation.cluster
+        await simulation.wait_for_progress()
+        simulation.auditor.faulty_regions.add("eu")
+        rebooting_node, revoked_node = list_workers(simulation, "eu")
+        rebooting_node.crash()
+        await asyncio.sleep(10)
+        revoked_node.crash()
+        request = membership.Revocation(name=revoked_node.name, credential_id=revoked_node.name)
+        await operator.call(membership.REVOKE_CREDENTIAL, request)
+        await asyncio.sleep(30)
+        if not has_placement:
+            simulation.injector.crash_node(cluster.find_leader(), 1)
+            cluster.consensus.values.pop(PLACEMENT_PREFIX + "eu", None)
+
+        reply = await operator.call(GET_REGIONS, Empty())
+
+        assert [region.name for region in reply.regions] == sorted(REGIONS)
+        rebooting_node.start()
+        await simulation.wait_for_progress()
+
+    run_scenario(scenario)
+
+
+@pytest.mark.parametrize(
+    ("locations", "expected_regions"),
+    [({"replica-2": "africa"}, {*REGIONS, "africa"}), ({"worker-0": ""}, {*REGIONS, None})],
+    ids=["region with only a replica", "worker without a region"],
+)
+def test_leader_lists_the_region_of_every_server(locations, expected_regions):
+    async def scenario(simulation):
+        await wait_for_record(simulation, 1)
+
+        reply = await connect_operator(simulation).call(GET_REGIONS, Empty())
+
+        assert set(reply.server_regions) == expected_regions
+
+    config = create_region_config()
+    config = replace(config, locations=config.locations | locations)
+    assert run_with_regions(0, config, scenario).failures == []

@@ -1,0 +1,90 @@
+"""What sites with `allow_unmasked_sums` reveal, and cost the others. See docs/known-issues.md."""
+
+import asyncio
+from contextlib import ExitStack
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from blockfed import Client
+from blockfed.protocol import sites, workers
+from blockfed.server.coordinator.updates import submission
+from blockfed.testing import LocalCluster
+from tests.deterministic.regions import create_region_config, run_with_regions
+from tests.deterministic.test_group_faults import accept_all_sites
+from tests.deterministic.test_operator_commands import wait_for_record
+from tests.deterministic.test_persistence import set_paused
+from tests.deterministic.test_region_conflicts import CONFLICTING_POLICIES, list_hold_reasons
+from tests.deterministic.test_regions import run_scenario
+from tests.support import write_init_inputs
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+CONFIG = 'name = "regions"\n[[blocks]]\nname = "trunk"\ntensors = ["trunk"]\n'
+TIMEOUT_SECONDS = 60
+
+
+def test_region_cannot_subtract_its_updates_from_a_version(tmp_path):
+    regions, generator = ["us", "us", "us", "eu"], np.random.default_rng(0)
+    deltas = generator.normal(size=(len(regions), 1024)).astype(np.float32)
+    paths = write_init_inputs(tmp_path, CONFIG, {"trunk": np.zeros(1024, np.float32)})
+    with (
+        LocalCluster(*paths, tmp_path, 1, 2, regions=["us", "eu"]) as cluster,
+        ExitStack() as stack,
+    ):
+        for index, (region, delta) in enumerate(zip(regions, deltas, strict=True)):
+            directory = cluster.enroll_site(f"site-{index}")
+            policy = f'allowed_regions = ["{region}"]\nallow_unmasked_sums = true'
+            (directory / "policy.toml").write_text(policy)
+            client = stack.enter_context(Client(directory))
+            base = client.fetch_version(timeout=TIMEOUT_SECONDS)
+            client.submit_update(base, {"trunk": delta}, {"trunk": 8}, timeout=TIMEOUT_SECONDS)
+        cluster.close_round()
+        step = client.fetch_version(timeout=TIMEOUT_SECONDS).tensors["trunk"]
+
+    assert np.abs(len(regions) * step - deltas[:-1].sum(axis=0) - deltas[-1]).max() > 0.01
+
+
+def test_region_cannot_subtract_fallback_updates_from_a_crossed_sum():
+    """eu has the restricted site-2 and the unrestricted site-5, and is lost during a commit."""
+    summed_sites, uploaded_sites = {}, set()  # as us receives them; the first by chunk index
+
+    async def scenario(simulation):
+        def observe_frame(path, source, target, request, frame):
+            if target.region != "us":
+                return
+            if path == workers.READ_ACCUMULATORS.path and source.region == "eu":
+                chunk = simulation.cluster.fabric.layout.chunks[frame.index]
+                if not summed_sites:
+                    simulation.region_injector.inject_fault("cut_region_power", "eu", 40)
+                summed_sites[frame.index] = auditor._decode_sites(chunk, frame.payload)
+            elif path == sites.STAGE_CHUNKS.path and request.declaration.base.number == number - 1:
+                uploaded_sites.add(request.site)
+
+        number, auditor = await accept_all_sites(simulation), simulation.region_auditor
+        simulation.cluster.fabric.transfer_observers.append(observe_frame)
+        await set_paused(simulation, False)
+        await asyncio.sleep(35)
+        simulation.cluster.fabric.transfer_observers.remove(observe_frame)
+
+    run_scenario(scenario, allowed_regions={"site-2": ("eu",)})
+
+    assert {"site-2"} not in [set(names) - uploaded_sites for names in summed_sites.values()]
+
+
+def test_conflicting_updates_that_cannot_wait_hold_no_block(monkeypatch):
+    monkeypatch.setattr(submission, "check_residency", lambda *_: None)  # attendance is uncertain
+    hold_reasons = []
+
+    async def scenario(simulation):
+        simulation.workload.is_calm = True
+        await wait_for_record(simulation, 2)
+        hold_reasons.extend(list_hold_reasons(simulation))
+
+    config = create_region_config(allowed_regions=CONFLICTING_POLICIES)
+    settings = config.settings.replace(rounds=config.settings.rounds.replace(max_staleness=0))
+    config = replace(config, settings=settings, probe=config.probe.replace(max_staleness=0))
+    run_with_regions(0, config, scenario)
+
+    assert "region_policy" not in hold_reasons
