@@ -6,7 +6,7 @@
 |---|---|---|
 | One worker machine without a route to other regions got a healthy region voided in each round. Its persisted updates became stale. | A failed transfer between groups named only the groups, and the one with fewer updates was suspended. | `workers/group_links.py` records both machines. Once no root avoids a link, it suspends the machine that the round's failures share. A group is given up only if they share none, or that machine is its only one. |
 | A failed link of the leader's region voided the other end, although the third region reached both. | The leader's view alone decided. | Before it gives a group up, and every 10 s afterwards, the leader asks its followers. It resigns for one that reaches strictly more groups, including all of its own, so leaders cannot alternate. |
-| A region whose workers crashed in each commit stopped all rounds. | A group's last workers are exempt from suspensions. | Once all of them are in a crash loop and the round has an error, the group is suspended while another serves. |
+| A region whose workers crashed in each commit stopped all rounds. | A group's last workers are exempt from suspensions. | Once all of them are in a crash loop and one restarts after a failed step, the group is suspended while another serves. |
 | A region with budgets below one update, or a subgroup that a site could not reach, kept its uploads. | The choice of a group ignored both. | Such a group is the site's last resort. It is not given up, because a restricted site may have no other. |
 
 The random schedules had excused every void once a node fault was on. Most now end with a lasting fault of one machine, of the link between two, or
@@ -15,6 +15,6 @@ of the link between two regions, and excuse no void during it.
 A probe of every pair of machines would name the faulty one sooner. It was rejected on paper: it needs a new endpoint, and misses a link that drops only large transfers.
 
 **Cost.** The commit that finds a faulty machine still fails two to four times first, and twice or less after each suspension. Two regions whose whole link fails
-may lose two more attempts to the suspension of machines. A failed link at the leader costs one or two elections. Followers of 0.4.0 report no groups.
+may lose two more attempts to the suspension of machines. A failed link at the leader costs one or two elections. Followers of 0.4.0 report no workers.
 
 **Test.** `tests/deterministic/test_region_blame.py`, and `python -m tests.deterministic --regions`.

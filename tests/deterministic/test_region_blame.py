@@ -9,6 +9,7 @@ from blockfed.protocol import membership, workers
 from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
+from blockfed.server.coordinator.workers.pool import CRASH_LOOP_RESTART_COUNT
 from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_group_faults import accept_all_sites, get_context, list_workers
 from tests.deterministic.test_operator_commands import wait_for_record
@@ -94,6 +95,24 @@ def test_region_that_returns_behind_a_failed_link_is_used_again():
     run_scenario(scenario)
 
 
+def test_leader_stays_although_followers_reach_a_revoked_worker_of_a_lost_region():
+    async def scenario(simulation):
+        await wait_for_record(simulation, 1)
+        simulation.auditor.faulty_regions.add("eu")
+        context, (crashed_node, node) = get_context(simulation), list_workers(simulation, "eu")
+        crashed_node.crash()
+        request = membership.Revocation(name=node.name, credential_id=node.peer.credential_id)
+        await connect_operator(simulation).call(membership.REVOKE_CREDENTIAL, request)
+
+        await asyncio.sleep(40)
+
+        assert get_context(simulation) is context
+        node.crash()
+        crashed_node.start()
+
+    run_scenario(scenario)
+
+
 def test_rounds_commit_while_a_regions_workers_crash_in_each_commit():
     async def scenario(simulation):
         def crash_workers(step, is_reply, _caller, callee, _message):
@@ -108,7 +127,7 @@ def test_rounds_commit_while_a_regions_workers_crash_in_each_commit():
         await simulation.wait_for_progress()
         simulation.cluster.fabric.step_observers.remove(crash_workers)
 
-    run_scenario(scenario)
+    assert run_scenario(scenario).counts["voided_rounds"] <= CRASH_LOOP_RESTART_COUNT + 1
 
 
 def test_sites_avoid_a_region_whose_budgets_are_too_small():
@@ -119,6 +138,7 @@ def test_sites_avoid_a_region_whose_budgets_are_too_small():
         cluster.config = replace(cluster.config, staging_memory_bytes=64, staging_disk_bytes=64)
         for node in list_workers(simulation, "eu"):
             simulation.injector.crash_node(node, 0.2)
+        await asyncio.sleep(45)  # until the sites prefer eu again
 
         await simulation.wait_for_progress()
 

@@ -97,6 +97,7 @@ class LeaderContext(LeaderTerm):
         self.rollback_number: int | None = None  # a rollback that an operator requested
         self.extension_request: tuple[Peer, ExtendRequest] | None = None  # likewise
         self.last_error: RequestError | None = None  # of a step in the open round
+        self.failed_at = 0.0  # the time of `last_error`
         self.activity = "the workers' reports to a new leader"  # what the scheduler waits for
         self.groups: dict[str, WorkerGroup] = {}  # by name
         self.new_groups: asyncio.Queue[WorkerGroup] = asyncio.Queue()  # without control loops yet
@@ -314,7 +315,7 @@ class LeaderContext(LeaderTerm):
     def record_error(self, error: RequestError, group: WorkerGroup | None = None) -> None:
         """Record the failure of a step of `group`, or else of a step of all groups."""
         logger.warning("round %d: %s", self.state_store.round.number, error)
-        self.last_error = error
+        self.last_error, self.failed_at = error, get_monotonic_time()
         # `prepare` does not compare the weights in a sum.
         if group and error.code is ErrorCode.MISSING_STATE:
             self.dissolve_compactions(group.uploads.list_compactions())

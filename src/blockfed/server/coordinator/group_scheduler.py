@@ -68,7 +68,8 @@ class GroupScheduler:
         if self.is_busy:
             return
         has_fallback = context.has_fallback(group)
-        if context.last_error and now >= group.suspended_until and group.pool.is_crash_looping():
+        may_be_cause = context.last_error and group.pool.is_crash_looping(context.failed_at)
+        if may_be_cause and now >= group.suspended_until:
             group.suspend_workers()
         is_suspended = has_fallback and now < group.suspended_until
         if workers := [] if is_suspended else group.pool.list_eligible_workers():

@@ -179,10 +179,13 @@ class WorkerPool:
     def list_crash_looping_nodes(self) -> list[str]:
         return sorted({address.node for address in self._list_crash_looping_addresses()})
 
-    def is_crash_looping(self) -> bool:
-        """Return whether every worker that answers has restarted repeatedly."""
+    def is_crash_looping(self, failed_at: float) -> bool:
+        """Return whether all that answer restart repeatedly, and one did so after `failed_at`."""
         addresses = {member.info.address for member in self.list_responsive_members()}
-        return bool(addresses) and addresses <= self._list_crash_looping_addresses()
+        return addresses <= self._list_crash_looping_addresses() and any(
+            self._process_starts[address].registered_at > failed_at - self._timeout
+            for address in addresses
+        )
 
     def _list_crash_looping_addresses(self) -> set[Address]:
         now = get_monotonic_time()
