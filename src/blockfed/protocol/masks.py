@@ -131,6 +131,7 @@ class MaskLimits(Record):
     max_weight_share: float
     weight_limits: dict[str, float]  # by registered site
     weight_capacity: float  # that suffices for this roster; the leader fixes the federation's
+    release: str | None = None  # of the node; None before 0.4.1
 
     @property
     def total_weight_limit(self) -> float:
