@@ -8,7 +8,7 @@ import pytest
 from blockfed.protocol.control import GET_SNAPSHOT
 from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
 from blockfed.protocol.rpc import Empty
-from blockfed.protocol.versioning import PROTOCOL_VERSION
+from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
 from blockfed.server.cluster.restore import _build_values
 from blockfed.server.coordinator.records import (
     OBSERVATION_PREFIX,
@@ -21,10 +21,11 @@ from tests.deterministic.test_regressions import connect_operator, run_scenario
 from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, start_replicas
 
 
-@pytest.mark.parametrize("stored_level", [1, PROTOCOL_VERSION - 1])
+@pytest.mark.parametrize("stored_level", [1, *range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION)])
 def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level):
     async def scenario(simulation):
-        cluster, auditor, level = simulation.cluster, simulation.auditor, PROTOCOL_VERSION - 1
+        cluster, auditor = simulation.cluster, simulation.auditor
+        level = max(stored_level, MIN_PROTOCOL_VERSION)
         await simulation.wait_for_progress()
         auditor.is_void_justified = True
         (worker := cluster.workers.pop()).crash()
