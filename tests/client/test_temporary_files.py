@@ -85,3 +85,19 @@ def test_draft_is_recovered_after_a_failed_read(outbox_directory):
     (entry,) = Outbox(outbox_directory).load_entries()
 
     assert entry.declaration == declaration
+
+
+def test_exit_of_a_forked_child_keeps_the_directory_of_its_parent(tmp_path):
+    program = """
+import os, pathlib, sys
+from blockfed.storage.temporary_directory import create_temporary_directory
+
+with create_temporary_directory(pathlib.Path(sys.argv[1])) as directory:
+    if os.fork() == 0:
+        sys.exit()
+    os.wait()
+    print(directory.exists())
+"""
+    command = [sys.executable, "-c", program, tmp_path]
+
+    assert subprocess.run(command, capture_output=True, text=True).stdout == "True\n"

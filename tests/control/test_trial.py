@@ -1,12 +1,19 @@
 """`blockfed cluster run` runs a script for each site of a roster."""
 
+import contextlib
 import json
+import signal
+import subprocess
+import sys
 
+import psutil
 import pytest
 
+from blockfed.cli import trial as trial_command
 from blockfed.errors import EXPECTED_ERROR_STATUS
 from blockfed.testing import LocalCluster
 from tests.control.harness import run_command, write_federation_files
+from tests.support import wait_until
 
 TIMEOUT = 60
 # It fails if more jobs run at once than its argument allows.
@@ -29,6 +36,13 @@ with Client(os.environ["BLOCKFED_SITE_DIRECTORY"]) as client:
         client.submit_update(base, {k: v + 1 for k, v in base.tensors.items()}, {"trunk": 1})
         base = client.wait_for_version(base.number)
     print("final", base.tensors["trunk"][0], *client.get_modalities())
+"""
+FORKING_SCRIPT = r"""
+import os, time
+
+os.fork()
+os.write(1, b"%d\n" % os.getpid())
+time.sleep(200)
 """
 
 
@@ -80,3 +94,46 @@ def test_trial_does_not_take_over_another_site(cluster):
     cluster.enroll_site("a")
 
     assert "site 'a' exists" in run_trial(cluster, ["a"], expected_status=EXPECTED_ERROR_STATUS)
+
+
+def test_trial_fails_once_too_few_jobs_remain(cluster):
+    cluster.operator.change_settings({"rounds.min_contributors": 2}, TIMEOUT)
+
+    error = run_trial(cluster, ["a", "failing"], "2", expected_status=EXPECTED_ERROR_STATUS)
+
+    assert "no block had its min_contributors" in error
+    assert "failed at 'failing'" in error
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGHUP, signal.SIGKILL])
+def test_no_job_outlives_the_trial(cluster, signal_number):
+    script, roster = cluster.directory / "train.py", cluster.directory / "sites.csv"
+    script.write_text(FORKING_SCRIPT)
+    roster.write_text("name,modalities\na,xray")
+    log_path = cluster.federation_directory / "sites" / "a" / "job.log"
+    command = ["env", "--default-signal=HUP", sys.executable, "-m", "blockfed", "cluster", "run"]
+    command += [script, "--roster", roster, "--directory", cluster.federation_directory]
+    with subprocess.Popen(command) as trial:
+        try:
+            wait_until(lambda: log_path.exists() and log_path.read_text().count("\n") == 2, TIMEOUT)
+            jobs = [psutil.Process(int(line)) for line in log_path.read_text().split()]
+        finally:
+            trial.send_signal(signal_number)
+
+    wait_until(lambda: not any(map(is_running, jobs)), TIMEOUT)
+
+
+def is_running(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def test_trial_starts_no_nodes_beside_those_that_lack_a_leader(cluster, monkeypatch):
+    replies = iter([False, False, True])
+    monkeypatch.setattr(trial_command, "_is_serving", lambda _: next(replies))
+    monkeypatch.setattr(trial_command, "create_node_processes", lambda *_: pytest.fail("started"))
+
+    trial_command._start_nodes(cluster.operator, contextlib.ExitStack(), [])
+
+    assert list(replies) == []

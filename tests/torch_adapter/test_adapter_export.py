@@ -1,5 +1,7 @@
 """An exported adapter on the pretrained base must give the outputs of the trained module."""
 
+import copy
+
 import pytest
 import torch
 from safetensors.torch import load_file
@@ -114,3 +116,31 @@ def test_adapter_that_no_version_contains_is_refused(tmp_path, message):
 
     with pytest.raises(ConfigurationError, match=message):
         read_adapter_index(Layout(build_schema(parse_config(CONFIG), file.headers, file.metadata)))
+
+
+@pytest.mark.parametrize("initialization", ["pissa_niter_2", "olora"])
+def test_adapter_that_changed_its_base_fits_the_pretrained_and_the_written_one(
+    tmp_path, initialization
+):
+    config = peft.LoraConfig(r=2, target_modules=["0"], init_lora_weights=initialization)
+    model, inputs = peft.get_peft_model(build_perceptron(), config), torch.randn(4, 6)
+    written_base = copy.deepcopy(model).unload()
+
+    directory = train_and_export(model, lambda: model(inputs), tmp_path)
+
+    for base in (build_perceptron(), written_base):
+        loaded = peft.PeftModel.from_pretrained(base, directory).eval()
+        torch.testing.assert_close(loaded(inputs), model(inputs))
+
+
+def test_adapter_may_have_constant_tensors(tmp_path):
+    model = peft.get_peft_model(build_perceptron(), peft.LoraConfig(r=2, target_modules=["0"]))
+    paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    paths[0].write_text(config := CONFIG + 'model = { constants = ["*.lora_A.*"] }')
+    write_initial_model(model, paths[1], paths[0])
+    file = ModelFile(paths[1])
+
+    layout = Layout(build_schema(parse_config(config), file.headers, file.metadata))
+
+    names = read_adapter_index(layout).modules[""].adapters["default"].tensor_names.values()
+    assert len(layout.schema.frozen_base.keys() & names) == 1

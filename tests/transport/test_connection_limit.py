@@ -10,7 +10,7 @@ import pytest
 
 from blockfed.concurrency import cancel_tasks, run_all
 from blockfed.model.record import Record
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.relay import RELAY, RelayReply
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import Call, Role
@@ -283,3 +283,21 @@ def test_lifetime_doubles_for_a_rediscovered_limit_until_it_is_exceeded(monkeypa
     assert [measure_lifetime(estimate.propose_limit) for _ in range(2)] == [60, 120]
     estimate.record_open_count(5)
     assert measure_lifetime(estimate.confirm_limit) == 30
+
+
+def test_attempt_at_a_silent_server_frees_the_only_slot_before_its_poll_would_end(monkeypatch):
+    monkeypatch.setattr(pool, "STALL_SECONDS", 0.01)
+
+    async def open_stream(_, timeout):
+        await asyncio.sleep(timeout)
+        raise RequestTimeoutError(ErrorCode.UNREACHABLE, "no handshake")
+
+    async def run_attempt():
+        connections = pool.ConnectionPool(open_stream, discovers_limit=True)
+        connections.limiter.set_limit(1)
+        async with asyncio.timeout(20):
+            with pytest.raises(RequestTimeoutError):
+                await connections.open_stream(None, 70, pool.Priority.BACKGROUND)
+            await connections.limiter.acquire_slot(pool.Priority.CALL)
+
+    asyncio.run(run_attempt())

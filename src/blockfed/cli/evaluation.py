@@ -8,6 +8,7 @@ import typer
 from blockfed.cli.exchange import WaitOption, open_client, parse_assignments
 from blockfed.cli.options import SiteDirectoryArgument
 from blockfed.errors import ConfigurationError
+from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.site.exchange import read_version_id
 
 
@@ -28,8 +29,14 @@ def report_evaluation(
             f"{fetched_file} names no version; pass the file that `blockfed fetch` wrote"
         )
     with open_client(site_directory, timeout) as client:
-        client.report_evaluation(version, metrics, example_counts, timeout=timeout)
+        refusal = None
+        try:
+            client.report_evaluation(version, metrics, example_counts, timeout=timeout)
+        except UpdateRefusedError as error:  # final, so the request must not be offered again
+            refusal = error
         for request in client.list_evaluation_requests(timeout):
             if request.version_number == version.number:
                 client.finish_evaluation_request(request)
+    if refusal:
+        raise refusal
     print(f"Recorded the evaluation of version {version.number}.")

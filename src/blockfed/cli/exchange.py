@@ -22,6 +22,7 @@ from blockfed.client.version_cache import Version
 from blockfed.client.version_file import write_version_file
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import Schema
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.site.client import Client
 from blockfed.site.dry_run import DryRun
 from blockfed.site.exchange import TrainedFile, read_base_version, write_base_file
@@ -30,6 +31,11 @@ from blockfed.site.updates.block_changes import BlockChange, BlockClassifier
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
 
 Number = TypeVar("Number", int, float)
+
+NAME_REMEDY = (
+    "The file must have the names of the module's state_dict(); with Transformers, call "
+    "save_pretrained(..., save_original_format=False)"
+)
 
 WaitOption = Annotated[
     float | None, typer.Option(min=0, help="Seconds for each wait. Default: no limit.")
@@ -170,7 +176,13 @@ def submit_update(
         arguments |= _select_blocks(
             client.get_schema(timeout), version, trained_file, example_counts
         )
-        submission = client.submit_update(**arguments, timeout=timeout, on_progress=on_progress)
+        try:
+            submission = client.submit_update(**arguments, timeout=timeout, on_progress=on_progress)
+        except UpdateRefusedError as error:
+            unknown_names = arguments["tensors"].keys() - client.get_schema(timeout).tensors.keys()
+            if error.reason is RefusalReason.SCHEMA_MISMATCH and unknown_names:
+                raise UpdateRefusedError(error.reason, f"{error.detail}. {NAME_REMEDY}") from None
+            raise
         outcome = submission.wait(timeout)
         frozen_blocks = sorted(client.get_frozen_blocks(timeout).union(outcome.frozen_blocks))
     if as_json:

@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import socket
 import sys
 from ipaddress import ip_address
 from pathlib import Path
@@ -17,7 +18,7 @@ from blockfed.model.config import list_modalities
 from blockfed.model.schema import format_names
 from blockfed.operator.roster import read_roster
 from blockfed.protocol.operators import GET_LATEST
-from blockfed.protocol.rpc import Empty
+from blockfed.protocol.rpc import Address, Empty
 from blockfed.server.deployment.nodes import get_listen_host
 from blockfed.testing.masks import LocalOperator
 from blockfed.testing.trial import Trial, enroll_roster
@@ -43,7 +44,9 @@ def run_trial(
 
     It starts the nodes unless they run. A job finds its directory in BLOCKFED_SITE_DIRECTORY.
     """
-    signal.signal(signal.SIGTERM, signal.default_int_handler)  # so that the jobs end too
+    for number in (signal.SIGTERM, signal.SIGHUP):  # so that the jobs can save their progress
+        if signal.getsignal(number) is not signal.SIG_IGN:  # as under nohup
+            signal.signal(number, signal.default_int_handler)
     with contextlib.ExitStack() as resources:
         operator = resources.enter_context(LocalOperator(directory))
         _start_nodes(operator, resources, regions or [])
@@ -78,9 +81,9 @@ def _start_nodes(
             f"{operator.directory} has replicas on {format_names(remote_hosts)}, and a trial would "
             "change their model; create a local federation with `blockfed init --directory trial`"
         )
-    if _is_serving(operator):
-        return
-    processes = create_node_processes(operator.directory, WORKER_COUNT, regions)
+    processes = []
+    if not any(map(_is_listening, operator.connection.replicas)):  # else they may lack a leader
+        processes = create_node_processes(operator.directory, WORKER_COUNT, regions)
     log_path = operator.directory / "nodes.log"
     for process in processes:
         process.log_path = log_path
@@ -93,7 +96,21 @@ def _start_nodes(
             return
         if not all(process.is_running for process in processes):
             break
+    if not processes:
+        raise BlockfedError(
+            "a replica's port is in use, but no leader answers; see `blockfed health`"
+        )
     raise BlockfedError(f"the nodes did not start; see {log_path}")
+
+
+def _is_listening(address: Address) -> bool:
+    try:
+        socket.create_connection((address.host, address.port), PROBE_SECONDS).close()
+    except ConnectionRefusedError:
+        return False
+    except TimeoutError:  # its backlog is full
+        pass
+    return True
 
 
 def _is_serving(operator: LocalOperator) -> bool:

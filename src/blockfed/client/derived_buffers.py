@@ -3,7 +3,7 @@
 import json
 import logging
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import Any
 
 import numpy as np
@@ -11,12 +11,11 @@ from numpy.typing import NDArray
 
 from blockfed.model.dtypes import is_bfloat16
 from blockfed.model.schema import Schema, TensorKind, format_names
+from blockfed.model.statistics import find_spectral_norms
 
 POWER_ITERATION_COUNT = 64
 MIN_NORM_TOLERANCE = 1e-4
 BFLOAT16_EPSILON = 2**-7  # ml_dtypes has it too, but is slow to import
-# The name suffixes of the left vector, the right vector and the weight of a spectral normalization.
-SPECTRAL_NORM_SUFFIXES = (("_u", "_v", "_orig"), (".0._u", ".0._v", ".original"))
 CHAINED_VECTOR_NAME = re.compile(r"(.*\.)?parametrizations\.\w+\.[1-9]\d*\._u")
 # By the name prefix of each `FakeQuantize`: its integer range, or null for a fixed zero point.
 QUANTIZERS_KEY = "blockfed.quantizers"
@@ -28,7 +27,9 @@ logger = logging.getLogger(__name__)
 
 
 def recompute_arrays(
-    arrays: Mapping[str, NDArray[Any]], file_metadata: Mapping[str, str]
+    arrays: Mapping[str, NDArray[Any]],
+    file_metadata: Mapping[str, str],
+    parameter_names: Collection[str] = (),
 ) -> dict[str, NDArray[Any]]:
     """Return `arrays` with the buffers of spectral normalization and `FakeQuantize` recomputed."""
     names = list(filter(CHAINED_VECTOR_NAME.fullmatch, arrays))  # their matrix is in no file
@@ -42,7 +43,8 @@ def recompute_arrays(
             "blockfed.torch.recompute_buffers(model) after loading this file",
             format_names([name.rpartition(".")[0] for name in names]),
         )
-    return {**arrays, **_compute_buffers(arrays, file_metadata)}
+    buffers = _compute_buffers(arrays, file_metadata)
+    return {**arrays, **{k: x for k, x in buffers.items() if k not in parameter_names}}
 
 
 def repair_derived_buffers(arrays: Mapping[str, NDArray[Any]], schema: Schema) -> None:
@@ -57,13 +59,10 @@ def _compute_buffers(
 ) -> dict[str, NDArray[Any]]:
     result: dict[str, NDArray[Any]] = {}
     axes = json.loads(file_metadata.get(SPECTRAL_AXES_KEY, "{}"))
-    for suffixes in SPECTRAL_NORM_SUFFIXES:
-        for left_name in (name for name in arrays if name.endswith(suffixes[0])):
-            names = [left_name.removesuffix(suffixes[0]) + suffix for suffix in suffixes]
-            if all(name in arrays for name in names):
-                left, right, weight = (arrays[name] for name in names)
-                vectors = _fit_vectors(left, right, weight, axes.get(left_name))
-                result.update(zip(names, vectors or (), strict=False))
+    for names in find_spectral_norms({name: x.shape for name, x in arrays.items()}):
+        left, right, weight = (arrays[name] for name in names)
+        vectors = _fit_vectors(left, right, weight, axes.get(names[0]))
+        result.update(zip(names, vectors or (), strict=False))
     for prefix, integer_range in json.loads(file_metadata.get(QUANTIZERS_KEY, "{}")).items():
         if integer_range and prefix + QUANTIZER_MARKER in arrays:
             result |= _compute_quantization_grid(arrays, prefix, *integer_range)
@@ -93,10 +92,9 @@ def compute_singular_vectors(
 def _fit_vectors(
     left: NDArray[Any], right: NDArray[Any], weight: NDArray[Any], output_axis: int | None
 ) -> tuple[Any, Any] | None:
-    axes = [axis for axis, size in enumerate(weight.shape) if (size,) == left.shape]
-    is_outer_product = right.ndim == 1 and 0 < weight.size == left.size * right.size
-    if not (axes and is_outer_product and (left.dtype.kind == "f" or is_bfloat16(left.dtype))):
+    if not (left.dtype.kind == "f" or is_bfloat16(left.dtype)):
         return None
+    axes = [axis for axis, size in enumerate(weight.shape) if size == left.size]
     epsilon = BFLOAT16_EPSILON if is_bfloat16(left.dtype) else float(np.finfo(left.dtype).eps)
     left, right, weight = (np.asarray(array, np.float32) for array in (left, right, weight))
     axes = [axis for axis in axes if axis == output_axis] or axes

@@ -148,8 +148,12 @@ class VersionFetcher:
         leader: LeaderClient,
         profile: Profile,
         highest_seen: VersionId | None = None,
+        *,
+        allows_older: bool = False,
     ) -> None:
+        """With `allows_older`, one fetch may return any version of `highest_seen`'s history."""
         self.highest_seen = highest_seen
+        self._allows_older = allows_older
         self.modalities = profile.modalities  # the site's, as of the last offer
         self.feature_level = profile.feature_level
         self.upload_encodings = profile.upload_encodings  # as of the highest offered version
@@ -314,7 +318,7 @@ class VersionFetcher:
         """Refuse a version below the highest one seen, or one that does not descend from it."""
         is_forked = manifest.schema_digest != self._profile.schema_digest
         if seen:
-            if version.number < seen.number:
+            if version.number < seen.number and not self._allows_older:
                 raise VersionUnavailableError(
                     f"version {version.number} is below version {seen.number}, which this site "
                     "has seen; an operator can export it with `blockfed version export`"

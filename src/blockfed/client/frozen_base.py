@@ -5,7 +5,6 @@ import contextlib
 import logging
 import mmap
 import os
-import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Mapping
@@ -50,6 +49,10 @@ class FrozenBaseReader:
         self._memory: _SharedMemory | None = None
         self._loaded_names: set[str] = set()  # in `_memory`
         self._lock = asyncio.Lock()
+        # One for all reads, because it remembers which replicas have failed.
+        self._downloader = ChunkDownloader(
+            leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS
+        )
 
     async def read_tensor(self, name: str) -> NDArray[Any]:
         """Return one tensor, without keeping it in memory."""
@@ -81,16 +84,15 @@ class FrozenBaseReader:
             for target in targets.pop(digest):
                 target[:] = content
 
-        downloader = ChunkDownloader(leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS)
         while targets:
+            self._downloader.move_replicas(leader.replicas)
             try:
-                await downloader.download_chunks(dict.fromkeys(targets), store_chunk)
+                await self._downloader.download_chunks(dict.fromkeys(targets), store_chunk)
             except RequestError as error:
                 self.last_error = error
                 logger.info("download of the frozen base failed: %s", error)
                 await backoff.sleep()
                 await leader.call(GET_VERSION_NAMES, Empty())  # raises after a revocation
-                downloader.move_replicas(leader.replicas)
         self.last_error = None
 
 
@@ -114,7 +116,7 @@ class _SharedMemory:
         for name in schema.frozen_base:
             tensor, self._offsets[name] = schema.tensors[name], self._size
             self._size += tensor.byte_count + -tensor.byte_count % SECTION_ALIGNMENT_BYTES
-        if sys.platform == "linux":
+        if hasattr(os, "memfd_create"):  # conda-forge's Python lacks it
             self._file = ChunkFile(os.memfd_create("frozen-base"))
         else:
             self._file = ChunkFile.create_anonymous(Path(tempfile.gettempdir()))

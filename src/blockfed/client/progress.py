@@ -4,9 +4,15 @@ import asyncio
 import threading
 from collections.abc import Callable
 
+from blockfed.errors import BlockfedError
+
 STALL_SAMPLE_COUNT = 4
 
 ProgressCallback = Callable[[int, int], None]  # (completed bytes, total bytes)
+
+
+class CallbackExitError(BlockfedError):
+    """Carries a callback's `SystemExit` or `KeyboardInterrupt`, which would end the event loop."""
 
 
 class Progress:
@@ -42,4 +48,7 @@ class Progress:
         with self._lock:
             self.completed_bytes += size
             if self._callback:
-                self._callback(self.completed_bytes, self._total_bytes)
+                try:
+                    self._callback(self.completed_bytes, self._total_bytes)
+                except (SystemExit, KeyboardInterrupt) as error:
+                    raise CallbackExitError(f"on_progress raised {error!r}") from error

@@ -1,5 +1,6 @@
 """Reads of retained versions that leave a site's cache and highest seen version unchanged."""
 
+import asyncio
 import contextlib
 from collections.abc import Iterable, Iterator
 from dataclasses import replace
@@ -13,6 +14,7 @@ from blockfed.client.session import Session
 from blockfed.client.version_cache import Version, VersionCache
 from blockfed.client.version_file import write_version_file
 from blockfed.model.layout import Layout
+from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema, format_names
 from blockfed.protocol import operators
 from blockfed.protocol.rpc import Empty
@@ -39,7 +41,8 @@ class VersionReader(Session):
         on_progress: ProgressCallback | None = None,
     ) -> Version:
         """Return every shared block of the version `name`, however old it is."""
-        return self._download_named_version(name, self.directory, timeout, on_progress)[0]
+        read = self._read_named_version(self.directory, name, on_progress)
+        return self.run_coroutine(read, timeout)[0]
 
     def fetch_retained_version(
         self,
@@ -50,17 +53,13 @@ class VersionReader(Session):
         timeout: float | None = None,
     ) -> Version:
         """Like `fetch_named_version`, for any retained version."""
-        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
-        arguments = (
-            profile,
+        read = self._read_version(
             self.directory,
             number,
-            timeout,
-            None,
-            site_blocks_only,
-            with_frozen_base,
+            site_blocks_only=site_blocks_only,
+            with_frozen_base=with_frozen_base,
         )
-        return self._download_version(*arguments)[0]
+        return self.run_coroutine(read, timeout)[0]
 
     def export_named_version(
         self,
@@ -71,18 +70,14 @@ class VersionReader(Session):
         on_progress: ProgressCallback | None = None,
     ) -> Version:
         """Like `fetch_named_version`, but also write the version to `path` as safetensors."""
-        version, layout = self._download_named_version(
-            name, Path(path).parent, timeout, on_progress
-        )
+        read = self._read_named_version(Path(path).parent, name, on_progress)
+        version, layout = self.run_coroutine(read, timeout)
         write_version_file(Path(path), layout.schema, version)
         return version
 
     def resolve_version_name(self, name: str, timeout: float | None = None) -> int:
         """Return the number of the version `name`, or raise `VersionUnavailableError`."""
-        if name not in (numbers := self.get_version_names(timeout)):
-            detail = f"the names are {format_names(numbers)}" if numbers else "none has a name"
-            raise VersionUnavailableError(f"no version is named {name!r:.100}; {detail}")
-        return numbers[name]
+        return self.run_coroutine(self._resolve_name(name), timeout)
 
     @contextlib.contextmanager
     def lease_versions(
@@ -96,17 +91,6 @@ class VersionReader(Session):
         finally:
             self.run_coroutine(stack.aclose(), None)
 
-    def _download_named_version(
-        self,
-        name: str,
-        parent_directory: Path,
-        timeout: float | None,
-        on_progress: ProgressCallback | None,
-    ) -> tuple[Version, Layout]:
-        number = self.resolve_version_name(name, timeout)
-        profile = self.run_coroutine(fetch_profile(self._leader), timeout)
-        return self._download_version(profile, parent_directory, number, timeout, on_progress)
-
     def _download_version(
         self,
         profile: Profile,
@@ -114,31 +98,78 @@ class VersionReader(Session):
         number: int | None,
         timeout: float | None,
         on_progress: ProgressCallback | None,
+    ) -> tuple[Version, Layout]:
+        read = self._read_version(parent_directory, number, on_progress, profile)
+        return self.run_coroutine(read, timeout)
+
+    async def _resolve_name(self, name: str) -> int:
+        if name not in (numbers := (await self._leader.call(GET_VERSION_NAMES, Empty())).numbers):
+            detail = f"the names are {format_names(numbers)}" if numbers else "none has a name"
+            raise VersionUnavailableError(f"no version is named {name!r:.100}; {detail}")
+        return numbers[name]
+
+    async def _fetch_profile(self) -> Profile:
+        return await fetch_profile(self._leader)
+
+    def _read_highest_version(self) -> VersionId | None:
+        """Return the version that the cluster's history must contain."""
+        return None
+
+    def _get_frozen_base(self, profile: Profile) -> FrozenBaseReader:
+        return FrozenBaseReader(self._leader, profile.layout.initial_schema, None)
+
+    async def _read_named_version(
+        self,
+        parent_directory: Path,
+        name: str,
+        on_progress: ProgressCallback | None,
+        profile: Profile | None = None,
+    ) -> tuple[Version, Layout]:
+        number = await self._resolve_name(name)
+        return await self._read_version(parent_directory, number, on_progress, profile)
+
+    async def _read_version(
+        self,
+        parent_directory: Path,
+        number: int | None,
+        on_progress: ProgressCallback | None = None,
+        profile: Profile | None = None,
+        *,
         site_blocks_only: bool = False,
         with_frozen_base: bool = True,
     ) -> tuple[Version, Layout]:
+        profile = profile or await self._fetch_profile()
+
         def select_blocks(layout: Layout) -> list[str]:
             if site_blocks_only:
                 return layout.get_permitted_blocks(profile.modalities)
             return list(layout.blocks)
 
-        with contextlib.ExitStack() as stack:
-            directory = stack.enter_context(create_temporary_directory(parent_directory))
+        async with contextlib.AsyncExitStack() as stack:
+            # Creating and removing it can delete gigabytes, which must not block the event loop.
+            files = contextlib.ExitStack()
+            stack.push_async_callback(asyncio.to_thread, files.close)
+            directory = await asyncio.to_thread(
+                files.enter_context, create_temporary_directory(parent_directory)
+            )
             while number is None:  # a slow export that followed the latest version might never end
-                call = self._leader.call(operators.GET_LATEST, Empty())
-                latest = self.run_coroutine(call, timeout).number
-                if stack.enter_context(self.lease_versions([latest], timeout)):
+                latest = (await self._leader.call(operators.GET_LATEST, Empty())).number
+                if await stack.enter_async_context(lease_versions(self._leader, [latest])):
                     number = latest
             cache = VersionCache(directory, profile.layout)
             stack.callback(cache.close_files)  # NFS cannot remove a directory with an open file
-            fetch = VersionFetcher(self._leader, profile).fetch_version(
+            seen = self._read_highest_version()
+            fetcher = VersionFetcher(self._leader, profile, seen, allows_older=True)
+            version_id, manifest = await fetcher.fetch_version(
                 cache, select_blocks, number=number, on_progress=on_progress
             )
-            version_id, manifest = self.run_coroutine(fetch, timeout)
             layout = profile.layout.select_extensions(manifest.extensions)
-            version = cache.open_version(version_id, manifest, select_blocks(layout))
-            version = replace(version, file=None)  # closes the file before the directory's removal
-        if not with_frozen_base:
-            return version, layout
-        reader = FrozenBaseReader(self._leader, layout.schema, None)
-        return self.run_coroutine(reader.complete_version(version), timeout), layout
+
+            def open_version() -> Version:  # closes the file before the directory's removal
+                version = cache.open_version(version_id, manifest, select_blocks(layout))
+                return replace(version, file=None)
+
+            version = await asyncio.to_thread(open_version)
+        if with_frozen_base:
+            version = await self._get_frozen_base(profile).complete_version(version)
+        return version, layout

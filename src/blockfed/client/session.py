@@ -15,6 +15,7 @@ from typing import Any, Self, TypeVar
 from blockfed.client.announcements import AnnouncementFollower
 from blockfed.client.connection import Connection, open_network
 from blockfed.client.directory_watcher import watch_directory
+from blockfed.client.progress import CallbackExitError
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import BlockfedError
 from blockfed.security.renewal import Renewer, request_certificate
@@ -23,6 +24,8 @@ from blockfed.transport.thread_pool import ThreadPool
 
 RENEWAL_GRACE_SECONDS = 2  # lets a short-lived process finish a renewal before it exits
 MAX_RENEWAL_GRACE_SECONDS = 30  # the same, for a leader that is slow but has not failed
+# After a deadline, the caller's thread waits this long for the event loop, which a disk can block.
+LOOP_GRACE_SECONDS = 3
 
 Result = TypeVar("Result")
 
@@ -66,7 +69,7 @@ class Session:
             was_closed, self._is_closed = self._is_closed, True
         if not was_closed:
             self._loop.call_soon_threadsafe(self._stop_requested.set)
-            self._thread.join()
+            self._thread.join(_add_grace(self._close_deadline - time.monotonic()))
 
     def refresh_directory(self, timeout: float | None = None) -> None:
         """Adopt a new certificate authority and new replica addresses, as each fetch also does."""
@@ -78,9 +81,16 @@ class Session:
         """Block until `coroutine` ends. A `TimeoutError` names the last cause of the delay."""
         future = self._start_coroutine(coroutine, timeout)
         try:
+            try:
+                future.exception(_add_grace(math.inf if timeout is None else timeout))
+            except TimeoutError:
+                cause = "the client's thread is blocked, as by a stalled disk or by on_progress"
+                raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
             return future.result()
         except CancelledError:
             raise BlockfedError("the client was closed") from None
+        except CallbackExitError as error:
+            raise error.__cause__ or error from None
         finally:
             future.cancel()  # after a KeyboardInterrupt
             del future  # its error's traceback would keep the caller's version in a cycle
@@ -174,3 +184,9 @@ class Session:
             if self._leader.describe_errors() or self._follower.is_probing:
                 break
         await cancel_tasks([task])
+
+
+def _add_grace(seconds: float) -> float | None:
+    """Return the timeout of a thread that waits for the event loop to keep a deadline."""
+    seconds = max(0, seconds) + LOOP_GRACE_SECONDS
+    return seconds if seconds < threading.TIMEOUT_MAX else None

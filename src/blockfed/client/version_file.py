@@ -4,7 +4,7 @@ from pathlib import Path
 
 from blockfed.client.derived_buffers import recompute_arrays
 from blockfed.client.version_cache import Version
-from blockfed.model.schema import Schema, TensorHeader
+from blockfed.model.schema import Schema, TensorHeader, TensorKind
 from blockfed.storage.model_file import ModelFile, write_safetensors
 
 BASE_VERSION_KEY = "blockfed.base_version"
@@ -22,5 +22,7 @@ def write_version_file(
     metadata, arrays = schema.file_metadata | build_version_metadata(version), version.tensors
     if private_file:
         headers, arrays = private_file.headers | headers, {**private_file, **arrays}
-    arrays = recompute_arrays(arrays, schema.file_metadata)
+    # `submit` takes any difference between a file's and its version's parameter for training.
+    parameter_names = {k for k, x in schema.tensors.items() if x.kind is TensorKind.PARAMETER}
+    arrays = recompute_arrays(arrays, schema.file_metadata, parameter_names)
     write_safetensors(path, headers, arrays.__getitem__, metadata)

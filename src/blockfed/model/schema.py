@@ -32,7 +32,7 @@ from blockfed.model.lookup_tables import (
     select_large_tables,
 )
 from blockfed.model.record import OMIT_IF_EMPTY, Digest, Record
-from blockfed.model.statistics import find_possible_statistics, get_buffer_key
+from blockfed.model.statistics import find_possible_statistics, find_spectral_norms, get_buffer_key
 
 DEFAULT_BUFFER_PATTERNS = ("*.running_mean", "*.running_var", "running_mean", "running_var")
 
@@ -153,8 +153,9 @@ def build_schema(
     constant_names, buffer_names = configured["constants"], configured["buffers"]
     listed_names = set(constant_names)
     declared_names = buffer_names | configured["parameters"]
+    vector_names = {name for x in find_spectral_norms(_get_shapes(headers)) for name in x[:2]}
     for name in headers.keys() - declared_names:
-        if metadata.get(get_buffer_key(name)) == "true":
+        if metadata.get(get_buffer_key(name), "true" if name in vector_names else "") == "true":
             buffer_names.add(name)
         elif is_extra_state(name):
             constant_names.add(name)

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 from urllib.parse import quote
 
 from blockfed.client.version_cache import Version
@@ -21,6 +22,8 @@ from blockfed.storage.model_file import write_safetensors
 
 ADAPTER_FILE_NAME = "adapter_model.safetensors"
 OTHER_FILE_NAME = "other_tensors.safetensors"
+INITIALIZATION_KEY = "init_lora_weights"
+BASE_PRESERVING_INITIALIZATIONS = ("gaussian", "orthogonal", "eva", "mica")
 ALTERNATIVE = (
     "export the whole version, load it into the sites' module with load_state_dict, and call "
     "save_pretrained"
@@ -39,7 +42,7 @@ def read_adapter_index(layout: Layout) -> AdapterIndex:
             f"release 0.3.0; {ALTERNATIVE}"
         )
     index = AdapterIndex.decode_tolerantly(text)
-    shared_names = {name for block in layout.blocks.values() for name in block.tensor_names}
+    shared_names = {name for name, x in layout.schema.tensors.items() if x.block in layout.blocks}
     if keys := [
         key
         for module in index.modules.values()
@@ -66,19 +69,26 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
     names |= {alias: name for alias, name in schema.file_metadata.items() if name in names}
     create_directory(directory)
     for prefix, module in index.modules.items():
+        # Such a base differs from the pretrained one, and with these tensors either one fits.
+        has_residual_base = any(_has_residual_base(x.config) for x in module.adapters.values())
         changed_names = {
             key.removeprefix(prefix): name
             for key, name in names.items()
             if key.startswith(prefix)
             and name in module.base_digests
-            and compute_tensor_digest(version.tensors[name]) != module.base_digests[name]
+            and (
+                (has_residual_base and ".base_layer." in key)
+                or compute_tensor_digest(version.tensors[name]) != module.base_digests[name]
+            )
         }
         for adapter_name, adapter in module.adapters.items():
             path = _create_subdirectory(directory, prefix.removesuffix("."))
             path = path if adapter_name == "default" else _create_subdirectory(path, adapter_name)
             adapter_names = {key: name for key, name in adapter.tensor_names.items() if name}
             write_tensors(path / ADAPTER_FILE_NAME, changed_names | adapter_names)
-            config = json.dumps(adapter.config, indent=2).encode()
+            # PEFT repeats the initialization at each load, which would change the base again.
+            overrides = {INITIALIZATION_KEY: True} if _has_residual_base(adapter.config) else {}
+            config = json.dumps(adapter.config | overrides, indent=2).encode()
             write_file_durably(path / "adapter_config.json", config)
     # An extension's file without an index can add tensors under an adapted module's prefix.
     prefixes, modules = tuple(index.modules), index.modules.values()
@@ -90,6 +100,12 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
         if not key.startswith(prefixes) or name not in indexed_names
     }:
         write_tensors(directory / OTHER_FILE_NAME, other_names)
+
+
+def _has_residual_base(config: Mapping[str, Any]) -> bool:
+    """Return whether the initialization may have changed the base, as PiSSA and OLoRA do."""
+    method = config.get(INITIALIZATION_KEY)
+    return isinstance(method, str) and method.lower() not in BASE_PRESERVING_INITIALIZATIONS
 
 
 def _create_subdirectory(directory: Path, name: str) -> Path:

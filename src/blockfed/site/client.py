@@ -14,7 +14,8 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from blockfed.client.fetch import VersionUnavailableError
+from blockfed.client.fetch import Profile, VersionUnavailableError
+from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import RENEWAL_GRACE_SECONDS, Session
 from blockfed.client.threads import short_switch_interval
@@ -100,6 +101,7 @@ class Client(SiteReader):
         self._exit_timeout = exit_timeout and min(exit_timeout, threading.TIMEOUT_MAX)
         self._site = Site(self.directory, self._leader, self._start_threads, script_digest)
         self._close_lock = threading.RLock()
+        self._exit_update_ids: set[str] = set()  # those that `start_exit` has begun to persist
         self.run_coroutine(self._site.resume_updates(), None)
         exit_handlers.add(self)
 
@@ -107,8 +109,10 @@ class Client(SiteReader):
         """Persist the accepted or resumed updates, so that they count without this process.
 
         With `persist=False`, or after `timeout` seconds, they stay in the outbox only, as after a
-        crash. A timeout logs a warning. `timeout` also limits the wait for a certificate's renewal.
+        crash. A timeout logs a warning. `timeout` also limits the wait for a certificate's renewal,
+        and its default is `exit_timeout`.
         """
+        timeout = self._exit_timeout if timeout is None else timeout
         if self._find_misuse():
             super().close()
             return
@@ -132,10 +136,14 @@ class Client(SiteReader):
         with self._close_lock:
             if self._is_closed:
                 return lambda: None
-            future = asyncio.run_coroutine_threadsafe(self._site.persist_updates(), self._loop)
             if self._exit_timeout is not None:
                 arguments = self._exit_timeout, self._cancel_lock_waits
                 self._loop.call_soon_threadsafe(self._loop.call_later, *arguments)
+            update_ids = {u.declaration.update_id for u in self._site.list_updates_to_persist()}
+            if update_ids <= self._exit_update_ids:
+                return lambda: None
+            self._exit_update_ids |= update_ids
+            future = asyncio.run_coroutine_threadsafe(self._site.persist_updates(), self._loop)
 
         def wait_until_persisted() -> None:
             try:
@@ -394,6 +402,9 @@ class Client(SiteReader):
         if layout.size >= max(MIN_THREADED_BYTES, MIN_THREADED_CHUNK_BYTES * len(layout.chunks)):
             with contextlib.suppress(RuntimeError):  # at the exit of Python 3.12.0 to 3.12.2
                 self._network.start_threads(TRANSFER_THREAD_COUNT)
+
+    def _get_frozen_base(self, profile: Profile) -> FrozenBaseReader:
+        return self._site.get_frozen_base(profile)
 
     def _describe_wait(self) -> str | None:
         return self._site.describe_wait()

@@ -5,12 +5,13 @@ A dry run reads the rest of the profile from the same file. A second file has a 
 loss of one removes no pin.
 """
 
+import asyncio
 import logging
 from collections import defaultdict
 from pathlib import Path
 from typing import Annotated
 
-from blockfed.client.fetch import Profile
+from blockfed.client.fetch import Profile, fetch_profile
 from blockfed.model.layout import Layout
 from blockfed.model.record import OMIT_IF_EMPTY, Digest, Record
 from blockfed.model.schema import Schema, SchemaExtension, format_names
@@ -18,6 +19,7 @@ from blockfed.site.highest_version import read_highest_version
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import has_record, read_record, write_record
+from blockfed.transport.leader import LeaderClient
 
 PROFILE_FILE_NAME = "profile.json"
 COPY_FILE_NAME = "profile-copy.json"
@@ -54,6 +56,14 @@ def read_pinned_profile(site_directory: Path) -> Profile | None:
         return None
     fields = {name: getattr(stored, name) for name in _COPIED_FIELDS}
     return Profile(Layout(stored.pinned_schema, stored.extensions), **fields)
+
+
+async def fetch_pinned_profile(site_directory: Path, leader: LeaderClient) -> Profile:
+    """Return the leader's current profile, once it has passed `pin_profile`."""
+    seen = read_highest_version(site_directory)
+    profile = await fetch_profile(leader)
+    await asyncio.to_thread(pin_profile, site_directory, profile, seen.number if seen else -1)
+    return profile
 
 
 def pin_profile(site_directory: Path, profile: Profile, version_number: int | None = None) -> None:

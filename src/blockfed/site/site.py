@@ -3,14 +3,14 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Coroutine, Mapping
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 from numpy.typing import NDArray
 
-from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
+from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError
 from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.verified_chunks import VerifiedChunks
@@ -32,7 +32,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.site.attestation import read_attestation
 from blockfed.site.highest_version import read_highest_version, record_version
-from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
+from blockfed.site.pinned_profile import fetch_pinned_profile, pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.masking import fetch_masking_parameters
 from blockfed.site.privacy.policy import PolicyError, read_policy, write_default_policy
@@ -40,7 +40,7 @@ from blockfed.site.rounds import PauseLog
 from blockfed.site.submission.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.submission.egress import EgressGuard
-from blockfed.site.submission.missing_base import create_base_error
+from blockfed.site.submission.missing_base import create_base_error, list_sent_blocks
 from blockfed.site.submission.outbox import Outbox, OutboxEntry
 from blockfed.site.submission.update_builder import UpdateBuilder
 from blockfed.site.updates.delta import DeltaEncoder
@@ -49,6 +49,7 @@ from blockfed.site.updates.precision import PrecisionSelector, list_precisions
 from blockfed.transport.leader import LeaderClient
 
 FAULT_REPORT_TIMEOUT_SECONDS = 5
+STORE_GRACE_SECONDS = 1  # after a timeout or a close, for an encoded update to reach the outbox
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +80,8 @@ class Site:
         self._fetcher: VersionFetcher | None = None
         self._frozen_base: FrozenBaseReader | None = None
         self._verified = VerifiedChunks()
+        self._storing_tasks: set[asyncio.Task[PendingUpdate]] = set()
+        self._is_closed = False
         self._selector = PrecisionSelector(leader)
         self._delivery = UpdateDelivery(
             directory,
@@ -90,6 +93,7 @@ class Site:
             self._refresh_profile,
         )
         self.pending_updates = self._delivery.pending_updates
+        self.list_updates_to_persist = self._delivery.list_updates_to_persist
         self.duty_cycle_meter = self._delivery.duty_cycle_meter
 
     async def resume_updates(self) -> None:
@@ -100,11 +104,15 @@ class Site:
         return await self._delivery.persist_updates()
 
     async def close(self) -> None:
+        self._is_closed = True
+        if self._storing_tasks:
+            await asyncio.wait(self._storing_tasks, timeout=STORE_GRACE_SECONDS)
+        await cancel_tasks(self._storing_tasks)
         await cancel_tasks(update.task for update in self.pending_updates.values())
 
     async def get_profile(self) -> Profile:
         if self._profile is None:
-            profile = await self._fetch_profile()
+            profile = await fetch_pinned_profile(self._directory, self._leader)
             self._profile = self._profile or profile  # a concurrent fetch may have a newer one
             self._on_layout(self._profile.layout)
         return self._profile
@@ -158,7 +166,7 @@ class Site:
                 result = await asyncio.to_thread(cache.open_version, version, manifest, block_names)
                 self._verified = cache.verified
                 if with_frozen_base:
-                    return await self._get_frozen_base(profile).complete_version(result)
+                    return await self.get_frozen_base(profile).complete_version(result)
                 return result
             cache.close_files()
 
@@ -166,7 +174,7 @@ class Site:
         profile = await self.get_profile()
         if name not in profile.layout.schema.frozen_base:
             raise ConfigurationError(f"the frozen base has no tensor {name!r:.200}")
-        return await self._get_frozen_base(profile).read_tensor(name)
+        return await self.get_frozen_base(profile).read_tensor(name)
 
     async def reopen_version(
         self, version: VersionId, on_progress: ProgressCallback | None = None
@@ -180,9 +188,12 @@ class Site:
         )
         await self.get_profile()
         profile = await self._adopt_stored_profile(version.number)
+        # A retry needs its update's blocks, even if the site has lost a modality since.
+        sent_blocks = await asyncio.to_thread(list_sent_blocks, self._directory, version)
 
         def select_blocks(layout: Layout) -> list[str]:
-            return layout.get_permitted_blocks(profile.modalities)
+            names = sent_blocks.union(layout.get_permitted_blocks(profile.modalities))
+            return [name for name in layout.blocks if name in names]
 
         cache = VersionCache(self._directory / "cache", profile.layout)
         actual, manifest = version, cache.find_manifest(version)
@@ -225,9 +236,12 @@ class Site:
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         await run_until_cancelled(self.get_profile(), is_cancelled)
-        if base.file is None:
+        if absent_blocks := example_counts.keys() - base.block_revisions.keys():
+            absent_blocks &= await asyncio.to_thread(list_sent_blocks, self._directory, base.id)
+        if base.file is None or absent_blocks:
             base = await run_until_cancelled(self.reopen_version(base.id), is_cancelled)
-        profile = await self._adopt_stored_profile(base.number, base.block_revisions)
+        adoption = self._adopt_stored_profile(base.number, base.block_revisions)
+        profile = await run_until_cancelled(adoption, is_cancelled)
         layout = profile.layout
         if layout.schema.frozen_base:
             for name in await asyncio.to_thread(list_inexact_tensors, layout.schema, tensors):
@@ -266,6 +280,33 @@ class Site:
                 raise UpdateRefusedError(refusal.reason, refusal.detail)
             return entry, temporary_path
 
+        async def store_draft() -> PendingUpdate:
+            try:
+                await self._delivery.resume_updates(below_base=base.number)
+                update_id = entry.declaration.update_id
+                if self._ledger:
+                    await asyncio.to_thread(self._ledger.record_update, update_id)
+                if masking:  # the log has to name the stored mask, which a retry's draft lacks
+                    self._egress.check_update(entry.record)
+                elif update_id not in self.pending_updates:  # a retry sends nothing
+                    await asyncio.to_thread(self._egress.authorize_update, profile, entry)
+            except BaseException:
+                discard_draft()
+                raise
+            # The upload overlaps the sync, but reports its completion only after it.
+            storing = asyncio.create_task(
+                asyncio.to_thread(self._outbox.store_entry, entry, temporary_path)
+            )
+            update = self._delivery.start_update(entry, on_progress, storing)
+            size = max(sizes[precision], 1)
+            update.size_ratios = tuple(other / size for other in sizes.values() if other > size)
+            await asyncio.shield(storing)
+            return update
+
+        def discard_draft() -> None:
+            entry.replace_file(None)
+            self._outbox.discard_draft(temporary_path)
+
         # Only the encoded update shows what compression and unchanged tensors save.
         precisions = [Encoding.MASKED] if masking else list_precisions(profile)
         entry, temporary_path = await write_draft(precision := precisions[0])
@@ -275,30 +316,24 @@ class Site:
                 with contextlib.suppress(UpdateCancelledError):  # the draft is stored as it is
                     selection = self._selector.select_precision(sizes)
                     precision = await run_until_cancelled(selection, is_cancelled)
-            if precision is not precisions[0]:
-                entry.replace_file(None)
-                await asyncio.to_thread(self._outbox.discard_draft, temporary_path)
-                entry, temporary_path = await write_draft(precision)
-            await self._delivery.resume_updates(below_base=base.number)
-            if self._ledger:
-                await asyncio.to_thread(self._ledger.record_update, entry.declaration.update_id)
-            if masking:  # the log has to name the stored mask, which a retry's draft lacks
-                self._egress.check_update(entry.record)
-            elif entry.declaration.update_id not in self.pending_updates:  # a retry sends nothing
-                await asyncio.to_thread(self._egress.authorize_update, profile, entry)
-        except BaseException:
-            entry.replace_file(None)
-            self._outbox.discard_draft(temporary_path)
+        except BaseException as error:
+            if isinstance(error, asyncio.CancelledError) and not self._is_closed:  # a timeout
+                await asyncio.wait(
+                    [self._start_storing(store_draft())], timeout=STORE_GRACE_SECONDS
+                )
+            else:
+                discard_draft()
             raise
-        # The upload overlaps the sync, but reports its completion only after it.
-        storing = asyncio.create_task(
-            asyncio.to_thread(self._outbox.store_entry, entry, temporary_path)
-        )
-        update = self._delivery.start_update(entry, on_progress, storing)
-        size = max(sizes[precision], 1)
-        update.size_ratios = tuple(other / size for other in sizes.values() if other > size)
-        await asyncio.shield(storing)
-        return update
+        if precision is not precisions[0]:
+            await asyncio.to_thread(discard_draft)
+            entry, temporary_path = await write_draft(precision)
+        task = self._start_storing(store_draft())
+        try:
+            await asyncio.wait([task])
+        except asyncio.CancelledError:  # so that `pending_updates` has it when the caller returns
+            await asyncio.wait([task], timeout=STORE_GRACE_SECONDS)
+            raise
+        return task.result()
 
     async def report_evaluation(self, request: EvaluationRequest) -> None:
         request = await asyncio.to_thread(self._egress.authorize_evaluation, request)
@@ -322,27 +357,33 @@ class Site:
         ]
         return str(causes[0]) if causes else None
 
-    def _get_frozen_base(self, profile: Profile) -> FrozenBaseReader:
+    def _start_storing(
+        self, coroutine: Coroutine[Any, Any, PendingUpdate]
+    ) -> asyncio.Task[PendingUpdate]:
+        """The caller's timeout does not cancel this task, and `close` waits for it."""
+        self._storing_tasks.add(task := asyncio.create_task(coroutine))
+        task.add_done_callback(self._storing_tasks.discard)
+        task.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return task
+
+    def get_frozen_base(self, profile: Profile) -> FrozenBaseReader:
         if self._frozen_base is None:
             schema = profile.layout.initial_schema
             self._frozen_base = FrozenBaseReader(self._leader, schema, self._directory)
         return self._frozen_base
 
-    async def _fetch_profile(self) -> Profile:
-        seen = read_highest_version(self._directory)
-        profile = await fetch_profile(self._leader)
-        await asyncio.to_thread(pin_profile, self._directory, profile, seen.number if seen else -1)
-        return profile
-
     async def _refresh_profile(self) -> Profile:
-        self._profile = await self._fetch_profile()
+        self._profile = await fetch_pinned_profile(self._directory, self._leader)
         return self._profile
 
     async def _adopt_stored_profile(
         self, base_number: int, block_names: Collection[str] = ()
     ) -> Profile:
-        """Return the profile for an update's base, which another client may have fetched."""
+        """Return a profile that is at least as new as an update's base, whoever fetched that."""
         if base_number > self._fetched_number:
+            seen = await asyncio.to_thread(read_highest_version, self._directory)
+            if seen is None or base_number > seen.number:  # a named or a retained version
+                return await self._refresh_profile()
             stored = await asyncio.to_thread(read_pinned_profile, self._directory)
             if stored and base_number > self._fetched_number:
                 layout = (await self.get_profile()).layout

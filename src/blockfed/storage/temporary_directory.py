@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import os
 import shutil
 import tempfile
 from collections.abc import Iterator
@@ -19,13 +20,13 @@ def create_temporary_directory(parent_directory: Path) -> Iterator[Path]:
             with (directory / LOCK_FILE_NAME).open("r+b") as file:
                 fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
             shutil.rmtree(directory)
-    with (
-        tempfile.TemporaryDirectory(
-            SUFFIX, PREFIX, parent_directory, ignore_cleanup_errors=True
-        ) as name,
-        (new_path := Path(name, f"{LOCK_FILE_NAME}.new")).open("wb") as lock_file,
-    ):
-        with contextlib.suppress(OSError):  # the file gets its name only once it is locked
-            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            new_path.rename(new_path.with_name(LOCK_FILE_NAME))
-        yield Path(name)
+    directory, owner_id = Path(tempfile.mkdtemp(SUFFIX, PREFIX, parent_directory)), os.getpid()
+    try:
+        with (new_path := directory / f"{LOCK_FILE_NAME}.new").open("wb") as lock_file:
+            with contextlib.suppress(OSError):  # the file gets its name only once it is locked
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                new_path.rename(new_path.with_name(LOCK_FILE_NAME))
+            yield directory
+    finally:
+        if os.getpid() == owner_id:  # a forked child finalizes this generator at its exit
+            shutil.rmtree(directory, ignore_errors=True)

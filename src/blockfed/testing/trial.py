@@ -8,7 +8,9 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from blockfed.errors import ConfigurationError
+from blockfed.errors import BlockfedError, ConfigurationError
+from blockfed.model.ledger import HoldReason
+from blockfed.model.schema import format_names
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.activity import GET_SITE_ACTIVITY, SiteActivity
 from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, ClusterStatus, VersionNumber
@@ -20,6 +22,9 @@ from blockfed.testing.masks import LocalOperator
 POLL_SECONDS = 0.25
 CALL_TIMEOUT_SECONDS = 120
 STOP_TIMEOUT_SECONDS = 60  # for a job to save its progress after SIGTERM
+# Rounds in which every block is held for one of these reasons count toward no stopping rule.
+IDLE_REASONS = frozenset({HoldReason.TOO_FEW_CONTRIBUTORS, HoldReason.FROZEN})
+MAX_IDLE_ROUNDS = 10  # consecutive ones
 
 
 class SiteJob:
@@ -29,6 +34,7 @@ class SiteJob:
         self.exit_status: int | None = None  # once the script has ended by itself
         self._directory, self._command = directory, command
         self._process: subprocess.Popen[bytes] | None = None
+        self._watchdog: subprocess.Popen[bytes]
         self._kill_at: float | None = None
 
     @property
@@ -43,6 +49,12 @@ class SiteJob:
             "BLOCKFED_SITE_DIRECTORY": str(self._directory),
             "BLOCKFED_SITE_NAME": self.name,
         }
+        # The end of its input, which any end of this process causes, kills the job's whole group.
+        self._watchdog = subprocess.Popen(
+            ["/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -KILL 0"],
+            stdin=subprocess.PIPE,
+            process_group=0,
+        )
         with self.log_path.open("ab") as log:
             self._process = subprocess.Popen(
                 self._command,
@@ -50,7 +62,7 @@ class SiteJob:
                 stdout=log,
                 stderr=log,
                 env=environment,
-                process_group=0,
+                process_group=self._watchdog.pid,
             )
 
     def request_stop(self) -> None:
@@ -71,7 +83,9 @@ class SiteJob:
         """Also end the script's children, such as its data loaders."""
         if self._process:
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(self._process.pid, signal.SIGKILL)
+                os.killpg(self._watchdog.pid, signal.SIGKILL)
+            self._process.kill()  # it may have left the group
+            self._watchdog.communicate()
             self._process.wait()
             self._process = self._kill_at = None
 
@@ -120,6 +134,7 @@ class Trial:
             self._report(
                 "[stopping] has no limit; `blockfed study finish` or Ctrl-C ends the trial."
             )
+        idle_round_count = 0
         while any(job.exit_status is None for job in self._jobs) or (
             status.update_counts[UpdateState.ACCEPTED] and not status.is_paused
         ):
@@ -132,7 +147,25 @@ class Trial:
                     f"{name} ({reason})" for name, reason in reasons.items() if reason
                 )
                 self._report(f"Version {status.latest.number} held {holds or 'no block'}.")
+                is_idle = set(reasons.values()) <= IDLE_REASONS and not status.is_finished
+                idle_round_count = idle_round_count + 1 if is_idle else 0
+            self._check_progress(status, idle_round_count)
         return status
+
+    def _check_progress(self, status: ClusterStatus, idle_round_count: int) -> None:
+        """Raise if the remaining jobs would wait for a final version that cannot come."""
+        failed_names = [job.name for job in self._jobs if job.exit_status]
+        jobs = [job for job in self._jobs if job.exit_status is None]
+        if not jobs or status.is_finished:
+            return
+        if idle_round_count >= MAX_IDLE_ROUNDS:
+            cause = f"no block had its min_contributors in {idle_round_count} rounds"
+        elif failed_names and all(job.is_read_only for job in jobs):
+            cause = "only read-only sites remain"
+        else:
+            return
+        failures = f"; the job failed at {format_names(failed_names)}" if failed_names else ""
+        raise BlockfedError(f"the trial is stopped, because {cause}{failures}")
 
     def stop_jobs(self) -> None:
         """A second Ctrl-C kills them."""

@@ -35,6 +35,10 @@ class EgressLogError(BlockfedError):
     """The egress log cannot be written, or its hash chain is broken."""
 
 
+class EgressLogWriteError(EgressLogError, OSError):
+    """The disk of the egress log fails or is full. The call can be repeated."""
+
+
 class Destination(Record):
     update_id: str
     region: str
@@ -85,7 +89,7 @@ def append_record(site_directory: Path, record: EgressRecord) -> None:
             finally:
                 fcntl.flock(file, fcntl.LOCK_UN)  # a forked child may keep the descriptor open
     except OSError as error:
-        raise EgressLogError(
+        raise EgressLogWriteError(
             f"cannot lock, write or sync {path}: {error.strerror}; the {record.kind} was not sent. "
             "`blockfed site check` tests the directory"
         ) from error
@@ -106,6 +110,16 @@ def read_log(site_directory: Path) -> Iterator[LogLine]:
                     "one before it was removed, inserted or damaged"
                 )
             yield LogLine(number, digest, record, None if record else _parse_body(body))
+
+
+def find_records(site_directory: Path, text: str) -> list[EgressRecord]:
+    """Return the records whose lines contain `text`, without verifying the chain."""
+    path, content = site_directory / EGRESS_LOG_FILE_NAME, text.encode()
+    if not path.exists():
+        return []
+    with path.open("rb") as file:
+        lines = (_parse_line(line.removesuffix(b"\n")) for line in file if content in line)
+        return [record for _, _, record in lines if record]
 
 
 def _extend_chain(digest: str, content: bytes) -> str:

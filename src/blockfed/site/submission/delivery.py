@@ -31,7 +31,6 @@ from blockfed.protocol.sites import (
 )
 from blockfed.site.duty_cycle import DutyCycleMeter
 from blockfed.site.pinned_profile import SchemaChangeError
-from blockfed.site.privacy.egress_log import EgressLogError
 from blockfed.site.privacy.masked_update_ids import (
     is_update_id_assigned,
     release_update_id,
@@ -146,12 +145,13 @@ class UpdateDelivery:
                 with contextlib.suppress(BlockfedError, OSError):  # those concern only that update
                     await update.wait_until_accepted()
 
+    def list_updates_to_persist(self) -> list[PendingUpdate]:
+        updates = sorted(self.pending_updates.copy().values(), key=_get_base_number)
+        return [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
+
     async def persist_updates(self) -> bool:
         """Persist the accepted and the resumed updates, in the order of their bases."""
-        updates = self.pending_updates.values()
-        updates_to_persist = [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
-        updates_to_persist.sort(key=_get_base_number)
-        for _, group in itertools.groupby(updates_to_persist, _get_base_number):
+        for _, group in itertools.groupby(self.list_updates_to_persist(), _get_base_number):
             if not all(await run_all(map(self._persist_update, group))):
                 return False  # a replay of a later base would make this update a duplicate
         return True
@@ -244,12 +244,10 @@ class UpdateDelivery:
                 await asyncio.to_thread(self._record_dropped_update, update_id)
             if update.declaration.envelope and _depends_on_masking(error):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
-            self._outbox.remove_entry(
-                update.entry, is_corrupt=isinstance(error, CorruptOutboxError)
-            )
+            self._remove_entry(update.entry, is_corrupt=isinstance(error, CorruptOutboxError))
             raise
         await wait_until_stored()
-        await asyncio.to_thread(self._outbox.remove_entry, update.entry)
+        await asyncio.to_thread(self._remove_entry, update.entry)
         if outcome.blocks_below_threshold:
             logger.warning(
                 "version %d held blocks %s: their sites are below the example threshold. %s",
@@ -258,6 +256,13 @@ class UpdateDelivery:
                 REMEDIES,
             )
         return outcome
+
+    def _remove_entry(self, entry: OutboxEntry, *, is_corrupt: bool = False) -> None:
+        """A disk error must not replace the outcome. The next client removes what remains."""
+        try:
+            self._outbox.remove_entry(entry, is_corrupt=is_corrupt)
+        except OSError as error:
+            logger.warning("update %s stays in the outbox: %s", entry.declaration.update_id, error)
 
     def _record_dropped_update(self, update_id: str) -> None:
         record_refused_update(self._directory, update_id, DROPPED_FILE_NAME)
@@ -326,7 +331,7 @@ class UpdateDelivery:
                 if was_corrupt or entry is None:
                     raise
                 update.entry, was_corrupt = entry, True
-            except (ConfigurationError, EgressLogError, OSError) as error:
+            except (ConfigurationError, OSError) as error:
                 await wait_until_stored()  # raises the error of a failed sync
                 if has_callback_failed:
                     raise

@@ -12,8 +12,9 @@ from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.sites import SUBMIT_UPDATE, Declaration, SubmitRequest
-from blockfed.site.privacy.egress_log import read_log
+from blockfed.site.privacy.egress_log import find_records, read_log
 from blockfed.site.privacy.policy import PolicyFile
+from blockfed.site.submission.refused_updates import list_refused_updates
 from blockfed.transport.leader import LeaderClient
 
 
@@ -38,6 +39,18 @@ async def create_base_error(
     except (BlockfedError, OSError) as error:
         return UnknownOutcomeError(f"{prefix} An earlier update from it may have counted: {error}")
     return refusal
+
+
+def list_sent_blocks(site_directory: Path, base: VersionId) -> set[str]:
+    """Return the blocks of the site's updates from `base`, apart from the refused updates."""
+    refused_ids = list_refused_updates(site_directory)
+    return {
+        block
+        for record in find_records(site_directory, base.digest)
+        if record.kind == "update" and (declaration := record.declaration)
+        if declaration.base == base and declaration.update_id not in refused_ids
+        for block in declaration.example_counts
+    }
 
 
 def _list_declarations(site_directory: Path, base: VersionId) -> list[Declaration]:

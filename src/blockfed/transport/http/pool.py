@@ -31,6 +31,7 @@ from blockfed.transport.sockets import TcpStatistics
 STALL_SECONDS = 3.0  # after which a connection attempt may have been dropped
 CLOSE_SECONDS = 0.01  # for a firewall to notice that a connection is closed
 MIN_POLL_SECONDS = 0.25  # before a long poll may be evicted
+LIMITED_STALL_FACTOR = 3  # under a limit, a connection attempt ends after this many stall times
 CLOSE_RETRY_SECONDS = (0.05, 0.2, 0.8)  # if a firewall takes longer
 # An idle connection counts against a limit that the site's other processes share.
 IDLE_TIMEOUT_SECONDS = 30
@@ -169,15 +170,18 @@ class ConnectionPool:
             generation, started_at = limiter.generation, time.monotonic()
             is_limited = math.isfinite(limiter.get_limit())
             is_last = remaining_seconds <= timeout / 2
+            max_seconds = timeout
+            if is_limited:  # other requests wait for this slot, and a long poll has a long timeout
+                max_seconds = min(timeout, LIMITED_STALL_FACTOR * self._get_stall_seconds())
             try:
                 if is_limited:
                     seconds = CLOSE_SECONDS + self.path.scale_handshake_seconds(0.5)
                     await asyncio.sleep(limiter.released_at + seconds - started_at)
                 delays = retry_delays if is_limited else iter(())
                 if self._discovers_limit and not is_last:
-                    stream = await self._connect_or_probe(address, slot, timeout, delays)
+                    stream = await self._connect_or_probe(address, slot, max_seconds, delays)
                 else:
-                    seconds = min(timeout, max(remaining_seconds, self._get_stall_seconds()))
+                    seconds = min(max_seconds, max(remaining_seconds, self._get_stall_seconds()))
                     stream = await self._connect(address, seconds, delays)
             except _LimitReachedError:
                 lowered_generation = limiter.lower_limit(generation) or lowered_generation

@@ -1,0 +1,17 @@
+# `cluster run` left its jobs, or never ended
+
+**Found by** two independent tests of local trials, by models.
+
+**Symptom.** After SIGHUP the jobs kept running, and joined the next cluster. With fewer jobs than K it committed held
+versions for ever. Beside nodes without a leader it started a second set.
+
+**Cause.** Only SIGTERM was handled. Held rounds count toward no stopping rule. One probe of 1 s decided whether nodes
+ran.
+
+**Fix.** Each job's process group has a shell that kills the group when its pipe from the command closes, which also
+covers SIGKILL and data loaders; a parent-death signal reaches only the direct child. The trial fails after 10 rounds in
+which no block had its contributors. A listening replica port means that the nodes run.
+
+**Cost.** One shell for each job.
+
+**Test.** `tests/control/test_trial.py`.
