@@ -5,7 +5,9 @@ import pytest
 from blockfed import Client
 from blockfed.errors import ConfigurationError
 from blockfed.operator.invitation import is_invitation_expired
+from blockfed.operator.operator import Operator
 from blockfed.operator.roster import RosterEntry
+from blockfed.protocol.announcements import ReplicaAddresses
 from tests.operations.harness import run_command, start_cluster
 from tests.support import wait_until
 
@@ -87,3 +89,18 @@ def test_metric_name_is_printed_as_text(cluster):
         output = run_command(cluster, *arguments)
         assert r"f1\x1b[2J\nforged" in output
         assert "\x1b" not in output
+
+
+def test_announcement_lists_an_idle_named_operator(cluster, tmp_path, monkeypatch):
+    operator = cluster.operator
+    with monkeypatch.context() as patch:  # as if it had been added before a replica moved
+        patch.setattr(ReplicaAddresses, "digest", "earlier")
+        operator.add_operator("idle", tmp_path / "idle", timeout=TIMEOUT_SECONDS)
+    operator.add_operator("new", tmp_path / "new", timeout=TIMEOUT_SECONDS)
+    names = operator.announce_replicas(TIMEOUT_SECONDS)
+    assert [name for name in names if name.startswith("operator/")] == ["operator/idle"]
+
+    with Operator(tmp_path / "idle") as idle:
+        idle.refresh_directory(TIMEOUT_SECONDS)
+
+    assert "operator/idle" not in operator.announce_replicas(TIMEOUT_SECONDS)

@@ -10,6 +10,7 @@ from blockfed.client.revocations import read_revoked_ids, record_revocations
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import describe_validation_error
 from blockfed.operator.session import OperatorSession
+from blockfed.protocol.announcements import ReplicaAddresses
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import REVOKE_CREDENTIAL, Revocation
 from blockfed.protocol.operators import ADD_OPERATOR, LIST_OPERATORS, OperatorRecord
@@ -35,7 +36,7 @@ def add_operator(
         output_directory.is_file() or any(output_directory.iterdir())
     ):
         raise ConfigurationError(f"{output_directory} is not an empty directory")
-    if operator.get_status(timeout).feature_level < 4:
+    if (feature_level := operator.get_status(timeout).feature_level) < 4:
         raise ConfigurationError("a named operator needs feature level 4; upgrade every server")
     operator.refresh_directory(timeout)
     authority.reload_files()
@@ -51,12 +52,15 @@ def add_operator(
         )
     except ValidationError as error:
         raise ConfigurationError(f"invalid operator: {describe_validation_error(error)}") from None
+    connection = read_record(operator.directory / CONNECTION_FILE_NAME, Connection)
+    if feature_level >= 5:
+        addresses = ReplicaAddresses(addresses=connection.replicas)
+        record = record.replace(replicas_digest=addresses.digest)
     create_directory(output_directory)
     operator.call(ADD_OPERATOR, record, timeout)
     _revoke_ids(operator, name, _list_issued_ids(operator.directory, name), timeout)
     issued_directory = create_directory(operator.directory / ISSUED_DIRECTORY_NAME)
     write_record(issued_directory / f"{record.credential_id}.json", record)
-    connection = read_record(operator.directory / CONNECTION_FILE_NAME, Connection)
     write_record(output_directory / CONNECTION_FILE_NAME, connection)
     peer = Peer(Role.OPERATOR, name, record.credential_id, access=record.access)
     authority.issue_credentials(peer, output_directory)

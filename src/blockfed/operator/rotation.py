@@ -126,10 +126,14 @@ def announce_replicas(operator: OperatorSession, timeout: float | None) -> list[
 
 
 def list_uninformed_sites(operator: OperatorSession, timeout: float | None) -> list[str]:
-    """Return the sites that have not confirmed the announced addresses of the replicas."""
+    """Return the sites and named operators that have not confirmed the announced addresses."""
     replicas = operator.call(GET_ANNOUNCEMENT, Empty(), timeout).replicas
     sites = _list_admitted_sites(operator, timeout)
-    return [site.name for site in sites if replicas and site.replicas_digest != replicas.digest]
+    digests = {site.name: site.replicas_digest for site in sites}
+    if operator.get_status(timeout).feature_level >= 5:
+        records = list_operators(operator, timeout)
+        digests |= {f"operator/{record.name}": record.replicas_digest for record in records}
+    return [name for name, digest in digests.items() if replicas and digest != replicas.digest]
 
 
 def _load_current_authority(

@@ -1,11 +1,13 @@
 """What an operator exchanges with the coordinator."""
 
+from typing import Annotated
+
 from blockfed.model.config import Settings
 from blockfed.model.evaluation import ReportExclusion
 from blockfed.model.ledger import BlockHealth
 from blockfed.model.manifest import VersionId
 from blockfed.model.operator_access import OperatorAccess
-from blockfed.model.record import Count, Name, Record
+from blockfed.model.record import OMIT_IF_EMPTY, Count, Name, Record
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.replicas import ReplicaStatus
@@ -102,6 +104,7 @@ class OperatorRecord(Record):
     credential_id: str
     access: OperatorAccess
     authority_generation: Count = 0  # of its certificate, as last reported
+    replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""  # likewise; from feature level 5
 
 
 class OperatorList(Record):

@@ -79,7 +79,7 @@ def announce_replicas(
     """Tell the sites the replicas' addresses. Repeat it to list the sites that still lack them."""
     with Operator(directory) as operator:
         names = operator.announce_replicas(timeout)
-    text = f"Sites that have not confirmed the addresses: {format_names(names)}.\n{REFRESH_REMEDY}"
+    text = f"These have not confirmed the addresses: {format_names(names)}.\n{REFRESH_REMEDY}"
     print_result(names, text if names else "Every site has the replicas' addresses.", as_json)
 
 

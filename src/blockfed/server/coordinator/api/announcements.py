@@ -4,7 +4,7 @@ from blockfed.protocol.announcements import Adoption, Announcement, SelfRenewal
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer, Role
-from blockfed.server.coordinator.api.named_operators import record_generation
+from blockfed.server.coordinator.api.named_operators import record_operator_adoption
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.term import LeaderTerm
@@ -40,7 +40,7 @@ async def set_announcement(term: LeaderTerm, peer: Peer, request: Announcement) 
 async def record_adoption(term: LeaderTerm, peer: Peer, request: Adoption) -> Empty:
     """Record only announced values, so that a site cannot fill the audit log."""
     if peer.role is Role.OPERATOR:
-        await record_generation(term, peer, request.authority_generation)
+        await record_operator_adoption(term, peer, request)
         return Empty()
     await term.get_enrolled_site(peer)
     announcement, changes = term.state_store.state.announcement, dict[str, object]()

@@ -1,5 +1,8 @@
 """The handlers for the registry of named operators."""
 
+from pydantic import JsonValue
+
+from blockfed.protocol.announcements import Adoption
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.operators import OperatorList, OperatorRecord
 from blockfed.protocol.rpc import Empty, Peer
@@ -37,18 +40,26 @@ async def add_operator(term: LeaderTerm, peer: Peer, record: OperatorRecord) -> 
     return Empty()
 
 
-async def record_generation(term: LeaderTerm, peer: Peer, generation: int) -> None:
-    """Record that `peer` holds a certificate of the announced `generation`, once."""
+async def record_operator_adoption(term: LeaderTerm, peer: Peer, adoption: Adoption) -> None:
+    """Record that `peer` holds the announced generation's certificate, or addresses, once."""
 
-    def set_generation(state: ClusterState) -> ClusterState:
-        record = get_operator(state, peer)
-        if record.authority_generation < generation == state.announcement.generation:
-            return state.set_operator(record.replace(authority_generation=generation))
-        return state
+    def adopt_announcement(state: ClusterState) -> ClusterState:
+        record, announcement = get_operator(state, peer), state.announcement
+        changes: dict[str, JsonValue] = {}
+        if record.authority_generation < adoption.authority_generation == announcement.generation:
+            changes["authority_generation"] = adoption.authority_generation
+        digest = announcement.replicas and announcement.replicas.digest
+        if (
+            state.feature_level >= 5
+            and record.replicas_digest != adoption.replicas_digest == digest
+        ):
+            changes["replicas_digest"] = adoption.replicas_digest
+        action.arguments.update(changes)
+        return state.set_operator(record.replace(**changes)) if changes else state
 
-    if set_generation(term.state_store.state) is not term.state_store.state:
-        action = build_action(peer, "operator refresh", authority_generation=generation)
-        await term.state_store.change_state(set_generation, action)
+    action = build_action(peer, "operator refresh")
+    if adopt_announcement(term.state_store.state) is not term.state_store.state:
+        await term.state_store.change_state(adopt_announcement, action)
 
 
 def get_operator(state: ClusterState, peer: Peer) -> OperatorRecord:
