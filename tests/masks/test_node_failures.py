@@ -73,3 +73,25 @@ def test_a_node_that_lost_a_seal_recovers_it_before_it_answers(service, number, 
     assert_no_quorum(service, number, envelopes[1:])
     service.cluster.mask_nodes[1].start()
     assert_sealed(service, number, envelopes)
+
+
+def test_stopped_node_restarts_beside_an_absent_one_but_its_copy_does_not(
+    service, number, tmp_path
+):
+    _, node, absent_node = service.cluster.mask_nodes
+    envelopes = service.build_envelopes(4)
+    absent_node.kill()
+    node.stop()
+    shutil.copytree(node.data_directory, tmp_path / "old")
+
+    node.start()
+    wait_for_state(service, node, "running")
+    service.seal_round(number, envelopes)
+
+    node.kill()
+    shutil.rmtree(node.data_directory)
+    shutil.move(tmp_path / "old", node.data_directory)
+    node.start()
+    wait_for_state(service, node, "rejoining")
+    assert_no_quorum(service, number, envelopes[1:])
+    absent_node.start()

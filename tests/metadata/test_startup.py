@@ -14,6 +14,7 @@ OUTDATED = USED.replace(seen_generations={"x": 8})
 FOREIGN = USED.replace(founder_disk_ids=("other",))
 UNIDENTIFIED = EMPTY.replace(has_started=True, is_invalid=True)
 VERIFIED = {"requires_verified_disk": True}
+STOPPED = VERIFIED | {"stop_witness_names": frozenset("a"), "running_names": frozenset("ac")}
 
 
 @pytest.mark.parametrize(
@@ -38,6 +39,10 @@ VERIFIED = {"requires_verified_disk": True}
         (USED, {"a": USED, "c": USED}, {"witness": "site/x"}, "START"),
         (USED, {"a": USED}, {"majority_seconds": 1e6, **VERIFIED}, "WAIT_FOR_PEERS"),
         (USED, {"a": USED}, {"is_absence_confirmed": True, **VERIFIED}, "WAIT_FOR_PEERS"),
+        (USED, {"a": USED}, STOPPED, "START"),
+        (USED, {"c": USED}, STOPPED, "WAIT_FOR_PEERS"),
+        (USED, {"a": OUTDATED}, STOPPED, "WAIT_FOR_PEERS"),
+        (USED, {"a": USED}, STOPPED | {"running_names": frozenset()}, "WAIT_FOR_PEERS"),
         (USED, {"a": USED, "c": EMPTY}, VERIFIED, "START"),
         (USED, {}, {"has_run": True}, "START"),
         (USED, {"a": USED, "c": USED, "d": USED}, {"member_count": 5}, "START"),

@@ -329,3 +329,43 @@ def test_chain_is_read_in_one_call_that_misses_no_damage(tmp_path, damage):
         is None
     )
     assert store.list_missing_digests([digest]) == [digest]
+
+
+def write_sparse_pack(store, dead_bytes):
+    """Return the pack's live item."""
+    items = [PackItem(compute_digest(c), memoryview(c)) for c in (b"a" * 999, bytes(dead_bytes))]
+    store.write_pack(items)
+    store.remove_except([items[0].digest])
+    return items[0]
+
+
+@pytest.mark.parametrize(("dead_bytes", "free_bytes"), [(5000, 0), (50_000, 10**9)])
+def test_full_disk_or_almost_dead_pack_is_compacted_at_once(tmp_path, dead_bytes, free_bytes):
+    store = ChunkStore(tmp_path, keeps_reserve=True)
+    item = write_sparse_pack(store, dead_bytes)
+
+    with mock.patch("shutil.disk_usage", return_value=mock.Mock(free=free_bytes, total=10**9)):
+        store.compact_packs(0)
+
+    (path,) = tmp_path.iterdir()
+    assert path.stat().st_size < 2000
+    assert ChunkStore(tmp_path).read_chunk(item.digest) == item.content
+
+
+def test_unreadable_pack_and_a_step_that_no_replica_has_stop_no_deletion(tmp_path):
+    storage = build_storage(tmp_path, model := Model("int8"), 1)
+    (storage.chunks.directory / "unreadable.pack").mkdir()  # which fails every read
+    storage = Storage(tmp_path, model)
+    storage.commit_version(model.advance_blocks())
+    blocks = dict(model.advance_blocks(["common"]).manifest.blocks)
+    storage.commit_version(model.records[-1])
+    chunk, *others = blocks["rare"].chunks
+    lost_step = chunk.steps[0].replace(digest="1" * 64, base_digest="2" * 64)
+    chunks = (chunk.replace(steps=(lost_step, *chunk.steps)), *others)
+    model.add_version(blocks | {"rare": blocks["rare"].replace(chunks=chunks)})
+    storage.chunks.write_chunk(garbage_digest := compute_digest(b"x"), memoryview(b"x"))
+
+    storage.maintain_disk(model.records[-1])
+
+    assert garbage_digest not in storage.list_file_sizes()
+    storage.assert_complete()

@@ -14,11 +14,21 @@ from blockfed.protocol.witnesses import ACCEPT_LOSS, LossAcceptance
 HEALTH_TIMEOUT_SECONDS = 2
 REPLICA_TIMEOUT_SECONDS = 5
 POLL_INTERVAL_SECONDS = 0.5
+COPY_TIMEOUT_SECONDS = 5
+COPY_POLL_SECONDS = 0.1
 
 
 def list_replica_faults(operator: OperatorSession, address: Address) -> list[str]:
+    """A replica that is not among a commit's first voters gets a moment to store the version."""
+    deadline = time.monotonic() + COPY_TIMEOUT_SECONDS
     try:
         status = _fetch_status(operator, address)
+        number = status.latest_version or 0
+        while not status.list_faults() and (status.stored_version or 0) < number:
+            if time.monotonic() > deadline:
+                return [f"catching up: it lacks version {number}"]
+            time.sleep(COPY_POLL_SECONDS)
+            status = _fetch_status(operator, address)
     except (BlockfedError, TimeoutError) as error:
         return [str(error)]
     return status.list_faults()

@@ -82,6 +82,7 @@ class WorkerReport(Record):
     staged_disk_bytes: int
     is_disk_usable: bool = True  # for staging
     disk_alert: str | None = None
+    machine_memory_bytes: Annotated[int, OMIT_IF_EMPTY] = 0  # 0: unknown
     pending_disk_accesses: int = 0  # for persisted updates
     unreachable_mirror_id: Annotated[str, OMIT_IF_EMPTY] = ""  # found since the last report
 

@@ -87,3 +87,4 @@ async def _serve_node(
         logger.info("serving as %s on port %d", config.name, config.public_listen_port)
         renewals = (renewer.run() for renewer in build_replica_renewers(config, credentials))
         await run_until_first(wait_for_shutdown(), service.run(), supervisor.run(), *renewals)
+        await supervisor.record_clean_stop()

@@ -137,6 +137,7 @@ async def _serve_worker(
             time.process_time,
             foreign_bytes,
         )
+        worker.machine_memory_bytes = psutil.virtual_memory().total
         network.revoked_servers.check_peer = worker.router.check_peer
         monitor_worker(worker, credentials)
         leader, directory = LeaderClient(network, config.replicas), credentials.directory

@@ -12,6 +12,7 @@ from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty, Network, Router
 from blockfed.server.metadata.binary import EtcdVersion
+from blockfed.server.metadata.clean_stop import read_witness_names, write_clean_stop
 from blockfed.server.metadata.divergence import remove_unconfirmed_members
 from blockfed.server.metadata.gateway import EtcdGateway, create_session
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
@@ -65,7 +66,7 @@ class MemberSupervisor:
         """`peer_listen_port` is the port to bind if a relay or NAT forwards the advertised one.
 
         With `requires_verified_disk`, etcd starts only once a member of every other quorum has
-        answered, however long that takes.
+        answered, or the witnesses of a clean stop, however long that takes.
         """
         names = [member.address.node for member in members]
         if name not in names or len(set(names)) < len(names):
@@ -88,6 +89,7 @@ class MemberSupervisor:
         )
         self._state = "starting"
         self._has_run = False
+        self._stop_witness_names: frozenset[str] | None = None  # read before the first start
         self._history_index = 0
         self._loaded_trust: bytes | None = None  # `ca.pem` as of etcd's last start
         self._restart_requested = asyncio.Event()
@@ -133,6 +135,27 @@ class MemberSupervisor:
             must_wait_for_absent=highest_number is None,
         )
 
+    async def record_clean_stop(self) -> None:
+        """Let the next start do with fewer peers. Call this only after `run` has ended."""
+        if not (self._has_run and (identity_file := self._peers.identity_file)):
+            return
+        peers = await self._peers.exchange_identities()
+        count = compute_majority(self._peers.member_count) - 1
+        names = sorted(n for n, peer in peers.items() if peer.has_started and not peer.must_rejoin)
+        if len(names) >= count:
+            arguments = self._launcher.directory, identity_file.identity, frozenset(names[:count])
+            with contextlib.suppress(OSError):  # the next start then waits for a majority of peers
+                await asyncio.to_thread(write_clean_stop, *arguments)
+
+    def _is_generation_witnessed(self) -> bool:
+        """Return whether the last exchange has reached a witness of any clean stop of this disk."""
+        names = self._peers.peer_urls.keys() - self._peers.absent_names - {self._name}
+        return (
+            not self._stop_witness_names
+            or self._stop_witness_names <= names
+            or len(names) >= compute_majority(self._peers.member_count)
+        )
+
     def _read_trust(self) -> bytes:
         return (self._launcher.credentials_directory / CA_FILE_NAME).read_bytes()
 
@@ -168,6 +191,10 @@ class MemberSupervisor:
             IdentityFile, launcher.directory, launcher.has_log()
         )
         self._peers.identity_file = identity_file
+        if self._stop_witness_names is None:
+            self._stop_witness_names = await asyncio.to_thread(
+                read_witness_names, launcher.directory, identity_file.identity
+            )
         cluster = await self._wait_until_startable(identity_file)
         # From here on, the peers recognize every earlier copy of this disk as outdated.
         needs_marker = self._peers.absent_names and not self._has_run
@@ -175,7 +202,7 @@ class MemberSupervisor:
             DiskIdentity.mark_start if needs_marker else DiskIdentity.advance_generation
         )
         await self._publish_identity(identity_file)
-        if self._must_stop(identity_file):
+        if self._must_stop(identity_file) or not (self._has_run or self._is_generation_witnessed()):
             return
         self._restart_requested.clear()
         self._loaded_trust = self._read_trust()
@@ -210,8 +237,10 @@ class MemberSupervisor:
         member_count = len(self._peers.peer_urls)
         start_time = get_monotonic_time()
         majority_start_time: float | None = None
+        first_identities: dict[str, DiskIdentity] = {}
         while True:
             peers = await self._peers.exchange_identities()
+            first_identities = peers | first_identities
             now = get_monotonic_time()
             has_majority = len(peers) + 1 >= compute_majority(member_count)
             majority_start_time = (majority_start_time or now) if has_majority else None
@@ -226,6 +255,13 @@ class MemberSupervisor:
                 is_absence_confirmed=self._peers.is_absence_confirmed,
                 witness=self.disk_evidence.find_witness(identity_file.identity),
                 requires_verified_disk=self._requires_verified_disk,
+                stop_witness_names=self._stop_witness_names or frozenset(),
+                running_names=frozenset(
+                    name
+                    for name, peer in peers.items()
+                    if peer.disk_id == first_identities[name].disk_id
+                    and peer.generation > first_identities[name].generation
+                ),
                 is_divergent=self._peers.is_divergent,
             )
             if cluster := await self._perform_startup_action(view, identity_file):

@@ -43,6 +43,8 @@ class StartupView:
     is_absence_confirmed: bool = False  # peers saw this disk run while the absent peers were down
     witness: str | None = None  # a worker or site that has seen a newer generation of this disk
     requires_verified_disk: bool = False  # as in `MemberSupervisor`
+    stop_witness_names: frozenset[str] = frozenset()  # as in `clean_stop`
+    running_names: frozenset[str] = frozenset()  # the peers whose generations advance
     is_divergent: bool = False  # as in `PeerGroup`
 
 
@@ -87,13 +89,16 @@ def _is_disk_verified(view: StartupView) -> bool:
     if view.has_run or len(view.peers) == view.member_count - 1:
         return True
     # A majority of peers includes another member of every quorum that this disk was part of.
-    valid_peer_count = sum(
-        peer.has_started
+    valid_names = {
+        name
+        for name, peer in view.peers.items()
+        if peer.has_started
         and not peer.must_rejoin
         and peer.founder_disk_ids == view.identity.founder_disk_ids
-        for peer in view.peers.values()
-    )
-    if valid_peer_count >= compute_majority(view.member_count):
+    }
+    if (valid_peer_count := len(valid_names)) >= compute_majority(view.member_count):
+        return True
+    if view.stop_witness_names and view.stop_witness_names <= valid_names & view.running_names:
         return True
     if view.witness or view.requires_verified_disk:
         return False  # an absent member may be the only one with what this disk has lost

@@ -42,6 +42,8 @@ CHUNK_NAME_PATTERN = re.compile("[0-9a-f]{64}")  # which excludes a mount point'
 # A replica leaves this to etcd and the records, so that a command can still lower the retention.
 RESERVED_DISK_FRACTION = 0.02
 MAX_RESERVED_BYTES = 256 << 20
+SHORT_DISK_FRACTION = 0.1  # with less free space, no compaction waits for further versions
+MAX_DEAD_RATIO = 32  # nor does that of a pack that is this many times its live bytes
 MIN_DIRECT_READ_BYTES = 64 << 10  # smaller extents share the kernel's read-ahead
 
 logger = logging.getLogger(__name__)
@@ -94,10 +96,11 @@ class ChunkStore:
         replace_small_files({self._get_path(d): payload for d, payload in payloads.items()})
         self._record_files(payloads)
 
-    def write_pack(self, items: Sequence[PackItem]) -> None:
+    def write_pack(self, items: Sequence[PackItem], *, uses_reserve: bool = False) -> None:
         file_name = secrets.token_hex(16) + PACK_SUFFIX
         content, extents = encode_pack(file_name, items)
-        self._check_reserve(len(content))
+        if not uses_reserve:
+            self._check_reserve(len(content))
         replace_file(self._get_path(file_name), content, keep_cached=False)
         with self._lock:
             self._index.add_pack(file_name, extents)
@@ -146,6 +149,14 @@ class ChunkStore:
         with self._lock:
             return self._index.find_chain(digest, self._has_file, self._unreadable)
 
+    def read_change_times(self, digests: Iterable[Digest]) -> dict[Digest, int]:
+        """Return when each chunk's file was last modified, in nanoseconds. Omits a missing file."""
+        times = {}
+        for digest in digests:
+            with contextlib.suppress(OSError):
+                times[digest] = os.stat(self._get_path(digest)).st_ctime_ns
+        return times
+
     def list_file_names(self) -> list[str]:
         return sorted(set[str]().union(*self._list_names()))
 
@@ -174,8 +185,13 @@ class ChunkStore:
             self._present_digests |= found
         return sorted(unknown - found)
 
-    def remove_except(self, kept_digests: Iterable[Digest]) -> None:
-        """Remove what no chain to `kept_digests` needs. A pack goes with its last live extent."""
+    def remove_except(
+        self, kept_digests: Iterable[Digest], optional_digests: Iterable[Digest] = ()
+    ) -> None:
+        """Remove what no chain to `kept_digests` needs. A pack goes with its last live extent.
+
+        `optional_digests` are those of `kept_digests` that no version needs, or no replica has.
+        """
         self._load_packs()
         file_digests = self._scan_directory()
         with self._lock:
@@ -187,7 +203,7 @@ class ChunkStore:
                 self._unreadable,
             ):
                 return
-            if self._unloaded_packs and not kept_digests.issubset(
+            if self._unloaded_packs and not kept_digests.difference(optional_digests).issubset(
                 self._index.list_reachable(file_digests, self._unreadable)
             ):
                 return  # an unreadable pack may have the steps from any chunk to a missing one
@@ -212,20 +228,24 @@ class ChunkStore:
         """Rewrite the packs that are damaged, or mostly dead and no longer shrinking.
 
         The steps of one version die over as many versions as a chain has steps, so copying them
-        sooner would be wasted. `new_version_count` counts from the previous call.
+        sooner would be wasted, unless space is short. `new_version_count` counts from the previous
+        call.
         """
-        names = []
+        usage, live_sizes = shutil.disk_usage(self.directory), {}
+        is_space_short = self._keeps_reserve and usage.free < SHORT_DISK_FRACTION * usage.total
         with self._lock:
             for name, pack in self._index.packs.items():
                 pack.idle_count += new_version_count
                 is_sparse = 2 * pack.live_bytes < pack.total_bytes
-                if pack.is_damaged or (is_sparse and pack.idle_count > MAX_STEPS_PER_CHUNK):
-                    names.append(name)
-        for name in names:
+                is_due = is_space_short or pack.idle_count > MAX_STEPS_PER_CHUNK
+                is_almost_dead = MAX_DEAD_RATIO * pack.live_bytes < pack.total_bytes
+                if pack.is_damaged or is_almost_dead or (is_sparse and is_due):
+                    live_sizes[name] = pack.live_bytes
+        for name in sorted(live_sizes, key=live_sizes.__getitem__):  # each makes room for the next
             items = self._read_items(self._list_extents(name))
             if len(items) == len(self._list_extents(name)):  # so none is merely unreadable
                 if items:
-                    self.write_pack(items)
+                    self.write_pack(items, uses_reserve=True)
                 self.sync_chunks()
                 self._remove_file(name)
 

@@ -1,4 +1,4 @@
-"""Keeps the frozen base on this replica's disk. A vote does not read it again."""
+"""Keeps the frozen base on this replica's disk. A vote rereads only the files that have changed."""
 
 import asyncio
 import errno
@@ -25,16 +25,21 @@ class FrozenBaseStore:
         self._downloader = downloader
         self._unverified = set(self.digests)  # not read by this process, or lost since
         self._corrupt_count = chunks.corrupt_count  # at the last scan
+        self._change_times: dict[Digest, int] = {}  # of each chunk's file, before its last read
         self._lock = asyncio.Lock()
 
     async def verify_chunks(self, *, scans_directory: bool = False) -> None:
         """Return once this process has synced and read each chunk, and knows of no later damage.
 
-        Damaged chunks are copied from the peers. `scans_directory` also finds deleted files.
+        Damaged chunks are copied from the peers. `scans_directory` also finds deleted packs.
         """
         if not self.digests:
             return
         async with self._lock:
+            times = await asyncio.to_thread(self._chunks.read_change_times, self.digests)
+            if changed := {digest for digest, _ in self._change_times.items() - times.items()}:
+                self._unverified |= changed
+                self.is_verified = False
             is_due = scans_directory or not self.is_verified
             while is_due or self._corrupt_count != self._chunks.corrupt_count:
                 count, is_due = self._chunks.corrupt_count, False
@@ -59,7 +64,10 @@ class FrozenBaseStore:
         check = DiskCheck()
 
         def read_chunk(digest: Digest) -> Iterable[PackItem]:
+            self._change_times.pop(digest, None)
+            times = self._chunks.read_change_times([digest])
             if self._chunks.read_chunk(digest, check) is not None:
+                self._change_times.update(times)
                 self._unverified.discard(digest)
             return ()
 

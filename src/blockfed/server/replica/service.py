@@ -210,6 +210,8 @@ class Replica:
             except (RequestError, OSError) as error:
                 self._raise_alert("synchronize", f"cannot catch up: {error}")
                 self._changed.notify()
+                if isinstance(error, OSError):
+                    await self._version_store.reclaim_space()
             else:
                 await self._compact_disk(state)
             await self._changed.wait_until(

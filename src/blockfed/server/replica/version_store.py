@@ -9,6 +9,7 @@ noticed that, or at its last start: they may be that version's.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import math
 from collections.abc import Collection, Container, Iterator, Mapping
@@ -188,13 +189,22 @@ class VersionStore:
         numbers = self._archived_numbers.union(n for n in self._retained if n >= self._first_number)
         versions = {(number, number in self._archived_numbers) for number in numbers}
         self._snapshotted_versions &= versions
-        for number, is_archived in sorted(versions - self._snapshotted_versions, reverse=True):
-            if number in self._stored_numbers:
-                if await self._write_snapshots(number, is_archived):
-                    await self._collect_garbage(latest_number)
-                self._snapshotted_versions.add((number, is_archived))
+        try:
+            for number, is_archived in sorted(versions - self._snapshotted_versions, reverse=True):
+                if number in self._stored_numbers:
+                    if await self._write_snapshots(number, is_archived):
+                        await self._collect_garbage(latest_number)
+                    self._snapshotted_versions.add((number, is_archived))
+        except OSError:
+            await self.reclaim_space()
+            raise
         is_new, self._compacted_number = latest_number != self._compacted_number, latest_number
         await asyncio.to_thread(self._chunks.compact_packs, int(is_new))
+
+    async def reclaim_space(self) -> None:
+        """Compact the packs after a failed write, which they may have left no space for."""
+        with contextlib.suppress(OSError):
+            await asyncio.to_thread(self._chunks.compact_packs, 0)
 
     def find_exact_step(self, digest: Digest) -> tuple[StoredStep, Digest] | None:
         """Return the step `digest` and the digest of its result, if a stored version lists it."""
@@ -262,7 +272,11 @@ class VersionStore:
             )
             for content in self._candidates.values():
                 kept_digests.update(content.chunk_digests, content.lossy_steps)
-            await asyncio.to_thread(self._chunks.remove_except, kept_digests)
+            contents = (*self._retained.values(), *self._candidates.values())
+            optional_digests = itertools.chain(
+                self._reservations.copy(), *(content.lossy_steps for content in contents)
+            )
+            await asyncio.to_thread(self._chunks.remove_except, kept_digests, optional_digests)
 
     async def _copy_chunks(
         self,

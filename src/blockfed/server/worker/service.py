@@ -53,6 +53,7 @@ class Worker:
         foreign_bytes: int = 0,  # staging memory beyond `info`'s, for other workers' chunks
     ) -> None:
         self.info = info
+        self.machine_memory_bytes = 0  # unknown
         self._state = WorkerState(info)
         self._state.attestation = read_worker_attestation(spill_directory)
         self._layout = MutableLayout(federation.layout.schema)
@@ -203,6 +204,7 @@ class Worker:
             staged_disk_bytes=self.staging.disk_bytes,
             is_disk_usable=self.disk.find_fault() is None and not self._persisted.is_disk_blocked(),
             disk_alert=self.disk.find_alert(),
+            machine_memory_bytes=self.machine_memory_bytes,
             pending_disk_accesses=self._persisted.pending_access_count,
             unreachable_mirror_id=unreachable_mirror_id,
         )

@@ -18,6 +18,7 @@ from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.protocol.rpc import Address, Empty, Peer
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.api.agreement import list_agreement_alerts
+from blockfed.server.coordinator.api.memory_status import list_memory_alerts
 from blockfed.server.coordinator.api.region_status import describe_regions, list_region_alerts
 from blockfed.server.coordinator.api.study import (
     list_error_alerts,
@@ -82,6 +83,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
             *_list_limit_alerts(state_store.round.parent.ledger),
         ],
         "machines": list_region_alerts(regions)
+        + list_memory_alerts(context)
         + _list_machine_alerts(context, replicas, lost_workers, mask_nodes),
     }
     return ClusterStatus(
