@@ -4,6 +4,7 @@ import pytest
 
 from blockfed import Client, ConfigurationError
 from blockfed.protocol.persistence import PERSIST_CHUNKS, PERSIST_UPDATE
+from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.sites import STAGE_CHUNKS, SUBMIT_UPDATE
 from blockfed.site.privacy.policy import read_policy
 from blockfed.testing import LocalCluster
@@ -16,7 +17,7 @@ from tests.privacy.egress.support import (
     read_records,
     submit_update,
 )
-from tests.support import run_blockfed, write_init_inputs
+from tests.support import run_blockfed, wait_until, write_init_inputs
 
 COUNTS = {"encoder": 10}
 
@@ -119,3 +120,59 @@ def test_site_check_reports_a_server_in_an_excluded_region(site):
     write_policy(site, 'allowed_regions = ["eu"]')
 
     assert "allow_unmasked_sums = true" in run_blockfed("site", "check", site, check=False).stdout
+
+
+def test_unmasked_update_stays_in_the_outbox_beside_an_excluded_region(cluster, site, uploads):
+    write_policy(site, 'allowed_regions = ["eu"]')
+    update_counts = cluster.operator.get_status().update_counts
+    expected_error = r"servers in 'us'.*secure aggregation.*allow_unmasked_sums = true"
+
+    with Client(site) as client, pytest.raises(ConfigurationError, match=expected_error):
+        submit_update(client, COUNTS)
+    assert cluster.operator.get_status().update_counts == update_counts
+    with Client(site) as client:
+        with pytest.raises(ConfigurationError, match=expected_error):
+            submit_update(client, COUNTS)
+        assert not uploads
+        allow_region(site, "eu")
+        submission = submit_update(client, COUNTS)
+        cluster.close_round()
+
+        assert submission.wait(TIMEOUT).counted_blocks == ["encoder"]
+
+
+@pytest.mark.parametrize(
+    ("server_regions", "cause"),
+    [(("eu", "us", "asia"), "servers in 'asia'"), (("eu", None), "without a known"), ((), "older")],
+    ids=["excluded region", "server without a region", "leader of 0.4.0"],
+)
+def test_servers_are_checked_again_before_the_first_chunk(
+    site, uploads, monkeypatch, server_regions, cause
+):
+    write_policy(site, 'allowed_regions = ["eu", "us"]')
+
+    def change_servers(status):
+        intercept_replies(monkeypatch, GET_REGIONS, replace_regions)
+        return status
+
+    def replace_regions(reply):
+        return reply.replace(server_regions=server_regions)
+
+    intercept_replies(monkeypatch, SUBMIT_UPDATE, change_servers)
+    with Client(site) as client, pytest.raises(ConfigurationError, match=cause):
+        submit_update(client, COUNTS)
+
+    assert not uploads
+
+
+def test_accepted_update_gets_its_outcome_after_a_region_is_excluded(cluster, site):
+    write_policy(site, 'allowed_regions = ["eu", "us"]')
+    with Client(site) as client:
+        submit_update(client, COUNTS)
+    write_policy(site, 'allowed_regions = ["eu"]')
+    cluster.close_round()
+    assert list(site.glob("outbox/*.json"))
+
+    with Client(site) as client:
+        client.fetch_version(timeout=TIMEOUT)
+        wait_until(lambda: not list(site.glob("outbox/*.json")))

@@ -37,6 +37,7 @@ from blockfed.site.privacy.masked_update_ids import (
     replace_update_id,
 )
 from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError
+from blockfed.site.privacy.residency import check_server_regions
 from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.submission.outbox import (
     CorruptOutboxError,
@@ -213,6 +214,10 @@ class UpdateDelivery:
                 f"it has {format_names(regions.regions) or 'no regions'}. The update stays in the "
                 f"outbox until that or {self._directory / POLICY_FILE_NAME} changes"
             )
+        # A resumed update's first request may only learn that it was accepted or committed.
+        is_sending = plan or update.wait_cause or not update.is_resumed
+        if names is not None and is_sending and not entry.declaration.envelope:
+            await check_server_regions(self._directory, regions)
         if plan and (plan.region or names is not None):
             await asyncio.to_thread(self._egress.authorize_region, entry, plan.region)
         return profile
