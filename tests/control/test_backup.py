@@ -3,6 +3,7 @@
 import pytest
 
 from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.backup_directory import read_earlier_backups, read_snapshot
 from tests.control.harness import TIMEOUT_SECONDS, create_cluster
 from tests.replica.page_cache import corrupt_behind_cache
 
@@ -29,3 +30,14 @@ def test_backup_accepts_the_root_of_an_empty_volume(operator, tmp_path):
     (tmp_path / "lost+found").mkdir()
 
     assert write_backup(operator, tmp_path, TIMEOUT_SECONDS).number == 0
+
+
+def test_backup_replaces_corrupt_metadata_and_keeps_the_complete_versions(operator, tmp_path):
+    write_backup(operator, tmp_path, TIMEOUT_SECONDS)
+    for name in ("snapshot.json", "earlier-backups.json"):
+        (tmp_path / name).write_bytes(b"")
+
+    write_backup(operator, tmp_path, TIMEOUT_SECONDS)
+
+    assert "state" in read_snapshot(tmp_path).values
+    assert read_earlier_backups(tmp_path).numbers == {0}

@@ -165,10 +165,11 @@ def test_survivor_has_the_newer_statistics(incident):
 
 
 def test_restore_names_a_survivor_without_the_open_round(incident, caplog):
-    (incident.survivor / "actions.json").unlink()
+    path = incident.survivor / "actions.json"
+    path.write_text(path.read_text().replace("pending", "pendinf"))
 
     assert incident.restore().state.version_names == {"clinical": 4}
-    assert "no copy of etcd's actions" in caplog.text
+    assert "no intact copy of etcd's actions" in caplog.text
 
 
 def test_restore_names_a_version_that_the_survivor_only_voted_for(incident, caplog):
@@ -182,8 +183,7 @@ def test_restore_names_a_version_that_the_survivor_only_voted_for(incident, capl
 def test_survivor_that_stopped_before_the_backup_supplies_its_versions(incident):
     for path in incident.survivor.glob("versions/0000000[3-6]-*"):
         path.unlink()
-    for name in ("actions.json", "evaluations.json"):
-        (incident.survivor / name).write_text('{"values": {}}')
+    (incident.survivor / "actions.json").unlink()
 
     result = incident.restore()
 
@@ -196,6 +196,14 @@ def test_survivor_of_another_history_is_refused(incident):
     (incident.survivor / "versions" / f"00000002-{'1' * 64}.jsonl").touch()
 
     with pytest.raises(ConfigurationError, match="restore without it"):
+        incident.restore()
+
+
+def test_snapshot_with_a_flipped_bit_is_refused(incident):
+    path = incident.backup / "snapshot.json"
+    path.write_text(path.read_text().replace('staleness\\":1', 'staleness\\":3'))
+
+    with pytest.raises(ConfigurationError, match=r"snapshot\.json is corrupt"):
         incident.restore()
 
 

@@ -1,11 +1,16 @@
 """The mask service refuses the keys that the federation has revoked."""
 
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
 import pytest
 
 from blockfed.protocol import masks
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import CertificateAuthority
+from blockfed.server.coordinator import revocations
 from blockfed.transport.tls import Credentials
 from tests.masks.harness import TIMEOUT
 from tests.support import wait_until
@@ -62,3 +67,13 @@ def test_revoked_worker_key_reads_no_mask_sum(service, number):
         wait_until(
             lambda i=index: is_refused_as_revoked(lambda: service.read_sums(number, node_index=i))
         )
+
+
+def test_leader_repeats_the_revocations_for_a_service_with_a_new_key(monkeypatch):
+    monkeypatch.setattr(revocations, "REPEAT_SECONDS", 0)
+    state = SimpleNamespace(revoked_credentials=("id",), revocations=None)
+    network = mock.Mock(call=mock.AsyncMock(side_effect=[None, EOFError("second request")]))
+    sending = revocations.send_mask_revocations(network, SimpleNamespace(state=state), None)
+
+    with pytest.raises(EOFError, match="second request"):
+        asyncio.run(asyncio.wait_for(sending, TIMEOUT))

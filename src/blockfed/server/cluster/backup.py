@@ -18,6 +18,8 @@ from blockfed.server.cluster.backup_directory import (
     EarlierBackups,
     VersionDirectory,
     read_earlier_backups,
+    read_snapshot,
+    write_snapshot,
 )
 from blockfed.server.cluster.data_directory import hold_lock
 from blockfed.server.coordinator.records import (
@@ -27,7 +29,7 @@ from blockfed.server.coordinator.records import (
 from blockfed.server.replica.chunk_store import DiskCheck
 from blockfed.server.replica.record_store import UNKNOWN_DIGEST
 from blockfed.storage.files import create_directory
-from blockfed.storage.records import read_record, write_record
+from blockfed.storage.records import write_record
 
 MARKER_FILE_NAME = "blockfed-backup"  # without it, no file in the directory is ever deleted
 DEFAULT_KEPT_BACKUP_COUNT = 30
@@ -84,16 +86,21 @@ def _replace_snapshot(
     kept_entries = sorted(entries.items(), reverse=True)[:kept_backup_count]
     earlier_backups = EarlierBackups(numbers_by_backup=dict(kept_entries))
     write_record(backup.path / EARLIER_BACKUPS_FILE_NAME, earlier_backups)
-    write_record(backup.path / SNAPSHOT_FILE_NAME, snapshot)
+    write_snapshot(backup.path, snapshot)
     versions = backup.list_versions()
     records = (backup.records.read_record(versions[n]) for n in numbers | earlier_backups.numbers)
     backup.chunks.remove_except(frozen_digests.union(*(r.chunk_digests for r in records if r)))
 
 
 def _read_saved_state(backup: VersionDirectory) -> ClusterState | None:
-    if not (path := backup.path / SNAPSHOT_FILE_NAME).exists():
+    if not (backup.path / SNAPSHOT_FILE_NAME).exists():
         return None
-    return ClusterState.decode(read_record(path, Snapshot).values[STATE_KEY])
+    try:
+        snapshot = read_snapshot(backup.path)
+    except ConfigurationError as error:
+        logger.warning("%s; this backup replaces it", error)
+        return None
+    return ClusterState.decode(snapshot.values[STATE_KEY])
 
 
 def _copy_cluster(

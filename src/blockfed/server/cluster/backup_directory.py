@@ -1,16 +1,24 @@
 """The files of a backup: those of a replica's data directory, and a snapshot of etcd."""
 
+import json
+import logging
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Record
+from blockfed.model.record import Record, compute_digest
+from blockfed.protocol.control import Snapshot
+from blockfed.server.coordinator.records import OBSERVATION_PREFIX
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.record_store import RecordStore
-from blockfed.storage.records import read_record
+from blockfed.storage.records import read_record, write_record
 
 SNAPSHOT_FILE_NAME = "snapshot.json"
 EARLIER_BACKUPS_FILE_NAME = "earlier-backups.json"
+# Among the snapshot's values. The restore of an older release discards this prefix.
+SNAPSHOT_DIGEST_KEY = f"{OBSERVATION_PREFIX}snapshot-digest"
+
+logger = logging.getLogger(__name__)
 
 
 class EarlierBackups(Record):
@@ -24,8 +32,38 @@ class EarlierBackups(Record):
 
 
 def read_earlier_backups(directory: Path) -> EarlierBackups:
+    """If the file is corrupt, every version whose chunks are present counts as one backup."""
     path = directory / EARLIER_BACKUPS_FILE_NAME
-    return read_record(path, EarlierBackups) if path.exists() else EarlierBackups()
+    try:
+        return read_record(path, EarlierBackups) if path.exists() else EarlierBackups()
+    except ConfigurationError as error:
+        logger.warning("%s; every complete version in %s is kept", error, directory)
+    backup = VersionDirectory(directory, is_read_only=True)
+    digests, versions = backup.chunks.list_digests(), backup.list_versions()
+    records = filter(None, map(backup.records.read_record, versions.values()))
+    numbers = {record.manifest.number for record in records if record.chunk_digests <= digests}
+    return EarlierBackups(numbers_by_backup={max(versions, default=0): numbers})
+
+
+def write_snapshot(directory: Path, snapshot: Snapshot) -> None:
+    value = json.dumps({"digest": _compute_content_digest(json.loads(snapshot.encode()))})
+    values = snapshot.values | {SNAPSHOT_DIGEST_KEY: value}
+    write_record(directory / SNAPSHOT_FILE_NAME, snapshot.replace(values=values))
+
+
+def read_snapshot(directory: Path) -> Snapshot:
+    """Raise `ConfigurationError` if it is corrupt. Releases up to 0.4.0 stored no digest."""
+    snapshot = read_record(path := directory / SNAPSHOT_FILE_NAME, Snapshot)
+    content = json.loads(path.read_bytes())
+    value = content["values"].pop(SNAPSHOT_DIGEST_KEY, None)
+    if value is not None and _compute_content_digest(content) not in value:
+        raise ConfigurationError(f"{path} is corrupt: it does not match its digest")
+    return snapshot.replace(values=content["values"])
+
+
+def _compute_content_digest(content: object) -> str:
+    """Hash the JSON itself, whose records a later release may encode with other fields."""
+    return compute_digest(json.dumps(content, sort_keys=True).encode())
 
 
 class VersionDirectory:

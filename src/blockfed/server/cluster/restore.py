@@ -20,9 +20,9 @@ from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.security.grants import generate_grant_key
 from blockfed.server.cluster.backup_directory import (
-    SNAPSHOT_FILE_NAME,
     VersionDirectory,
     read_earlier_backups,
+    read_snapshot,
 )
 from blockfed.server.cluster.restore_actions import ActionReplay
 from blockfed.server.cluster.restore_pending import (
@@ -52,7 +52,7 @@ from blockfed.server.replica.retained_versions import (
     write_retained_versions,
 )
 from blockfed.storage.files import create_directory, sync_directory
-from blockfed.storage.records import read_record, write_record
+from blockfed.storage.records import write_record
 
 MAX_LOST_VERSION_COUNT = 10_000
 DRAFT_DIRECTORY_NAME = (
@@ -79,7 +79,7 @@ def restore_backup(
     names = os.listdir(data_directory) if data_directory.exists() else []
     if set(names) - {DRAFT_DIRECTORY_NAME, "lost+found"}:
         raise ConfigurationError(f"{data_directory} is not empty; move it aside first")
-    snapshot = read_record(backup_directory / SNAPSHOT_FILE_NAME, Snapshot)
+    snapshot = read_snapshot(backup_directory)
     replay = ActionReplay(federation.layout, snapshot)
     backup_number = replay.state.latest.number
     source = RestoreSource(backup_directory, replay.state.latest, survivor_directory)

@@ -74,6 +74,6 @@ def _read_copy(survivor_directory: Path | None, prefix: str) -> dict[str, str]:
     if survivor_directory is None:
         return {}
     if (values := read_prefix_copy(survivor_directory, prefix)) is None:
-        message = "%s has no copy of etcd's %s, so any that no ledger or backup has are lost"
+        message = "%s has no intact copy of etcd's %s, so any that no ledger or backup has are lost"
         logger.warning(message, survivor_directory, prefix.removesuffix("/"))
     return values or {}

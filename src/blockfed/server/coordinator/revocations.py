@@ -4,6 +4,7 @@ import asyncio
 import logging
 from typing import NoReturn
 
+from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.masks import STORE_REVOCATIONS
 from blockfed.protocol.rpc import Address, Network
@@ -12,6 +13,7 @@ from blockfed.server.mask_client import TIMEOUT_SECONDS
 
 CHECK_INTERVAL_SECONDS = 0.25
 RETRY_SECONDS = 1
+REPEAT_SECONDS = 5
 
 logger = logging.getLogger(__name__)
 
@@ -36,13 +38,17 @@ class RevokedNodeCache:
 async def send_mask_revocations(
     network: Network, state_store: StateStore, node: Address
 ) -> NoReturn:
-    """Send each change of the revocations to the mask node `node`, until it has stored them."""
+    """Send each change of the revocations to the mask node `node`, until it has stored them.
+
+    They are repeated periodically, because a service with a new key starts without any.
+    """
     stored_ids: tuple[str, ...] = ()
-    has_failed = False
+    has_failed, stored_at = False, get_monotonic_time()
     while True:
         await asyncio.sleep(RETRY_SECONDS if has_failed else CHECK_INTERVAL_SECONDS)
         state = state_store.state
-        if state.revoked_credentials == stored_ids:
+        is_due = bool(stored_ids) and get_monotonic_time() - stored_at > REPEAT_SECONDS
+        if state.revoked_credentials == stored_ids and not is_due:
             continue
         try:
             await network.call(node, STORE_REVOCATIONS, state.revocations, TIMEOUT_SECONDS)
@@ -52,3 +58,4 @@ async def send_mask_revocations(
             has_failed = True
         else:
             stored_ids, has_failed = state.revoked_credentials, False
+            stored_at = get_monotonic_time()

@@ -4,6 +4,7 @@ Actions and evaluations enter a ledger with the next commit, which a finished st
 """
 
 import asyncio
+import json
 import logging
 from collections.abc import Callable
 from functools import partial
@@ -12,7 +13,7 @@ from typing import NoReturn
 
 from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
-from blockfed.model.record import Record
+from blockfed.model.record import Digest, Record, compute_digest
 from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.records import read_record, write_record
@@ -27,14 +28,16 @@ logger = logging.getLogger(__name__)
 
 class _PrefixCopy(Record):
     values: dict[str, str]  # by key
+    digest: Digest  # of `values`
 
 
 def read_prefix_copy(data_directory: Path, prefix: str) -> dict[str, str] | None:
     """Return None if the file is corrupt, or missing as up to release 0.4.0."""
     try:
-        return read_record(_get_path(data_directory, prefix), _PrefixCopy).values
+        copy = read_record(_get_path(data_directory, prefix), _PrefixCopy)
     except ConfigurationError:
         return None
+    return copy.values if copy == _build_copy(copy.values) else None
 
 
 async def maintain_etcd_copies(
@@ -67,7 +70,11 @@ async def _maintain_copy(
 
 
 def _write_copy(path: Path, values: dict[str, bytes]) -> None:
-    write_record(path, _PrefixCopy(values={key: value.decode() for key, value in values.items()}))
+    write_record(path, _build_copy({key: value.decode() for key, value in values.items()}))
+
+
+def _build_copy(values: dict[str, str]) -> _PrefixCopy:
+    return _PrefixCopy(values=values, digest=compute_digest(json.dumps(values).encode()))
 
 
 def _get_path(data_directory: Path, prefix: str) -> Path:
