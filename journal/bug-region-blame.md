@@ -14,7 +14,9 @@ of the link between two regions, and excuse no void during it.
 
 A probe of every pair of machines would name the faulty one sooner. It was rejected on paper: it needs a new endpoint, and misses a link that drops only large transfers.
 
+A wrong guess was that a revoked worker, which keeps registering, would make a follower seem better. Followers refuse it first, so the filter for it was removed.
+
 **Cost.** The commit that finds a faulty machine still fails two to four times first, and twice or less after each suspension. Two regions whose whole link fails
-may lose two more attempts to the suspension of machines. A failed link at the leader costs one or two elections. Followers of 0.4.0 report no workers.
+may lose two more attempts to the suspension of machines. A failed link at the leader costs one or two elections. Followers of 0.4.0 report no groups.
 
 **Test.** `tests/deterministic/test_region_blame.py`, and `python -m tests.deterministic --regions`.

@@ -95,24 +95,6 @@ def test_region_that_returns_behind_a_failed_link_is_used_again():
     run_scenario(scenario)
 
 
-def test_leader_stays_although_followers_reach_a_revoked_worker_of_a_lost_region():
-    async def scenario(simulation):
-        await wait_for_record(simulation, 1)
-        simulation.auditor.faulty_regions.add("eu")
-        context, (crashed_node, node) = get_context(simulation), list_workers(simulation, "eu")
-        crashed_node.crash()
-        request = membership.Revocation(name=node.name, credential_id=node.peer.credential_id)
-        await connect_operator(simulation).call(membership.REVOKE_CREDENTIAL, request)
-
-        await asyncio.sleep(40)
-
-        assert get_context(simulation) is context
-        node.crash()
-        crashed_node.start()
-
-    run_scenario(scenario)
-
-
 def test_rounds_commit_while_a_regions_workers_crash_in_each_commit():
     async def scenario(simulation):
         def crash_workers(step, is_reply, _caller, callee, _message):

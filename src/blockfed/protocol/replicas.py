@@ -65,7 +65,7 @@ class WorkerProbe(Record):
 
 
 class ProbeReply(ChunkIndexes):
-    workers: tuple[WorkerInfo, ...] = ()  # those that answered; from protocol version 5
+    group_names: tuple[str, ...] = ()  # of the workers that answered; from protocol version 5
 
 
 class ReplicaStatus(Record):

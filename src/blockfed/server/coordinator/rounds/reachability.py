@@ -39,10 +39,6 @@ async def _find_better_follower(context: LeaderContext) -> str | None:
     groups = context.list_known_groups()
     workers = tuple(w for group in groups for w in context.build_worker_probe(group).workers)
     probe = context.build_worker_probe(groups[0]).replace(workers=workers, last_batch_ids={})
-    replies = await context.prober.probe_followers(probe)
+    followers = await context.prober.list_reached_groups(probe)
     own_names = {g.name for g in context.groups.values() if g.pool.list_responsive_members()}
-    revoked_ids = context.state_store.state.revoked_credentials
-    for follower, reply in replies.items():
-        if {w.group_name for w in reply.workers if w.credential_id not in revoked_ids} > own_names:
-            return follower
-    return None
+    return next((follower for follower, names in followers.items() if names > own_names), None)

@@ -49,9 +49,7 @@ class WorkerProber:
             if not self._registrations:
                 self._first_registered_at = get_monotonic_time()
             self._registrations.pop(worker.worker_id, None)
-            worker = worker.replace(
-                credential_id=peer.credential_id, protocol_version=peer.protocol_version
-            )
+            worker = worker.replace(protocol_version=peer.protocol_version)
             self._registrations[worker.worker_id] = worker, get_monotonic_time()
 
     def measure_silence(self, worker: WorkerInfo) -> float:
@@ -66,7 +64,7 @@ class WorkerProber:
         return last_time - own_time
 
     async def list_reachable_chunks(self, _: Peer, probe: WorkerProbe) -> ProbeReply:
-        """Return the chunks and the workers that this replica would find as the leader."""
+        """Return the chunks and the groups that this replica would find as the leader."""
         if self._election.leader is None:  # without a quorum, it cannot take over
             return ProbeReply(chunk_indexes=())
         self._expire_registrations()
@@ -81,15 +79,19 @@ class WorkerProber:
         }
         return ProbeReply(
             chunk_indexes=tuple(sorted({i for f in found.values() for i in f.chunk_indexes})),
-            workers=tuple(found),
+            group_names=tuple(sorted({worker.group_name for worker in found})),
         )
 
     async def find_follower(self, probe: WorkerProbe, indexes: Collection[int]) -> str | None:
         """Return the name of a follower that finds every chunk of `indexes`."""
-        replies = (await self.probe_followers(probe)).items()
+        replies = (await self._probe_followers(probe)).items()
         return next((name for name, r in replies if {*r.chunk_indexes}.issuperset(indexes)), None)
 
-    async def probe_followers(self, probe: WorkerProbe) -> dict[str, ProbeReply]:
+    async def list_reached_groups(self, probe: WorkerProbe) -> dict[str, set[str]]:
+        """Return, by the name of a follower, the groups in which it reaches a worker."""
+        return {n: set(r.group_names) for n, r in (await self._probe_followers(probe)).items()}
+
+    async def _probe_followers(self, probe: WorkerProbe) -> dict[str, ProbeReply]:
         replies = await run_all(
             self._request_listing(address, PROBE_WORKERS, probe, PROBE_TIMEOUT_SECONDS)
             for address in self._peers
