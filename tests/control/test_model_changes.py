@@ -12,14 +12,14 @@ from blockfed.errors import ConfigurationError
 from blockfed.operator.audit import list_actions, list_contributions, verify_history
 from blockfed.operator.lineage import trace_influence
 from blockfed.operator.model_card import build_model_card
-from blockfed.protocol.control import Snapshot
 from blockfed.protocol.errors import RequestError, UpdateRefusedError
 from blockfed.protocol.operators import CLOSE_ROUND, VersionNumber
 from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.backup_directory import read_snapshot, write_snapshot
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.deployment.federation import Federation
-from blockfed.storage.records import read_record, write_record
+from blockfed.storage.records import read_record
 from blockfed.testing import LocalCluster
 from tests.control.harness import CONFIG, create_cluster, run_command, submit_increment
 from tests.support import run_blockfed, wait_until, write_init_inputs
@@ -155,17 +155,17 @@ def test_restore_keeps_an_extension_or_loses_it_with_its_versions(tmp_path):
 
 def test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped(tmp_path):
     with create_cluster(tmp_path, replica_count=1) as cluster:
-        operator, snapshot_path = cluster.operator, tmp_path / "backup" / "snapshot.json"
-        write_backup(operator, snapshot_path.parent, 60)
+        operator, backup = cluster.operator, tmp_path / "backup"
+        write_backup(operator, backup, 60)
         number = operator.extend_model(*write_extension(tmp_path / "new"), 60)
         # As a snapshot between the extension's entry in the audit log and its commit.
         actions = operator.get_record(number).ledger.actions
-        write_record(snapshot_path, read_record(snapshot_path, Snapshot).replace(actions=actions))
+        write_snapshot(backup, read_snapshot(backup).replace(actions=actions))
         verify_history(operator, 60)
         cluster.replicas[0].kill()
         survivor_directory = cluster.replicas[0].data_directory.rename(tmp_path / "survivor")
 
-        restore_cluster(cluster, snapshot_path.parent, number, survivor_directory)
+        restore_cluster(cluster, backup, number, survivor_directory)
 
         assert operator.get_status(60).blocks["encoder.ecg"].min_contributors == 1
 

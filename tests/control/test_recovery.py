@@ -10,6 +10,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.operator.audit import list_actions, verify_history
 from blockfed.protocol.errors import RequestError
 from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.backup_directory import read_snapshot, write_snapshot
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
@@ -130,11 +131,10 @@ def test_restore_refuses_bad_input_and_a_too_low_number_is_detected(tmp_path):
 
 
 def write_foreign_version(backup_directory):
-    path, digest = (
-        backup_directory / "snapshot.json",
-        next(backup_directory.glob("versions/*")).stem[9:],
-    )
-    path.write_text(path.read_text().replace(digest, "f" * 64))
+    snapshot = read_snapshot(backup_directory)
+    digest = next(backup_directory.glob("versions/*")).stem[9:]
+    values = {key: value.replace(digest, "f" * 64) for key, value in snapshot.values.items()}
+    write_snapshot(backup_directory, snapshot.replace(values=values))
     return backup_directory
 
 
