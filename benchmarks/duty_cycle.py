@@ -29,6 +29,7 @@ from blockfed.torch import join_continuously, join_federation, write_initial_mod
 CONFIG = """
 name = "duty-cycle"
 rounds = {{ duration_seconds = {}, min_contributors = 1 }}
+has_table.all = false
 blocks = [{{ name = "all", tensors = ["*"] }}]
 """
 # Otherwise the heap's layout decides how many page faults each process has in a step.

@@ -22,6 +22,10 @@ from blockfed.testing import LocalCluster
 from blockfed.torch import join_federation, write_initial_model
 
 BLOCKS = """
+[has_table]
+early = false
+late = false
+head = false
 [[blocks]]
 name = "early"
 tensors = ["conv1.*", "bn1.*", "layer1.*", "layer2.*"]

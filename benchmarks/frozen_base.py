@@ -30,6 +30,7 @@ CONFIG = """
 name = "adapters"
 rounds = { duration_seconds = 86400, min_contributors = 1, close_when_complete = false }
 cluster = { batch_size = 1 }
+has_table.all = false
 blocks = [{ name = "all", tensors = ["*"] }]
 """
 

@@ -37,6 +37,7 @@ REPETITION_COUNT = 3
 CONFIG = """
 name = "lossless"
 rounds = { min_contributors = 1, min_table_examples = 0, close_when_complete = false }
+has_table.all = false
 blocks = [{ name = "all", tensors = ["*"] }]
 """
 

@@ -20,6 +20,7 @@ from blockfed.torch import join_continuously, write_initial_model
 CONFIG = """
 name = "pause"
 rounds = { min_contributors = 1, close_when_complete = true }
+has_table.all = false
 blocks = [{ name = "all", tensors = ["*"] }]
 """
 ROUND_COUNT = 4

@@ -124,6 +124,7 @@ def run_rounds(recipe, model, site_examples, directory, pool):
         "name": "pilot",
         "blocks": [{"name": "fusion", "tensors": ["*"], "modalities": ["report"]}],
         "modalities": {"report": {"has_tokens": True}},
+        "has_table": {"fusion": False},  # the text encoder is outside the model
         "rounds": {"close_when_complete": True},
         "min_examples": {"fusion": recipe.min_examples} if recipe.min_examples else {},
     }

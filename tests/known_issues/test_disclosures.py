@@ -7,7 +7,7 @@ import pytest
 import torch
 from torch import nn
 
-from benchmarks.token_scores import count_recovered, score_inputs, score_rows
+from benchmarks.token_scores import count_recovered, score_inputs
 from blockfed import Client
 from tests.privacy.test_token_recovery import (
     CANDIDATES,
@@ -26,7 +26,7 @@ from tests.privacy.test_token_recovery import (
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
 
-def train_on_two_reports(model, directory, encode_tokens, declared_count):
+def train_on_two_reports(model, directory, declared_count):
     """Return the step of a version to which each site contributes two reports."""
 
     def create_train_function(site_index):
@@ -34,7 +34,7 @@ def train_on_two_reports(model, directory, encode_tokens, declared_count):
             tokens = torch.randint(COMMON_TOKEN_COUNT, (2, 4))
             tokens[0, :2] = torch.tensor(PLANTED_TOKENS[site_index::SITE_COUNT])
             model.zero_grad()
-            (model(encode_tokens(tokens)) - 1).square().mean().backward()
+            (model(tokens) - 1).square().mean().backward()
             torch.optim.SGD(model.parameters(), lr=0.1).step()
             return declared_count
 
@@ -98,27 +98,16 @@ def test_overstated_example_counts_reveal_no_word(tmp_path):
     torch.manual_seed(0)
     model = ReportClassifier()
 
-    steps = train_on_two_reports(model, tmp_path, lambda tokens: tokens, declared_count=8192)
+    steps = train_on_two_reports(model, tmp_path, declared_count=8192)
 
     scores = score_inputs(steps["hidden.weight"], model.lexicon.weight.detach()[CANDIDATES])
     assert count_recovered(scores, CANDIDATES, PLANTED_TOKENS) == 0
 
 
-def test_linear_layer_over_token_counts_reveals_no_word(tmp_path):
-    torch.manual_seed(0)
-    model = nn.Sequential(nn.Linear(VOCABULARY_SIZE, 8), nn.Linear(8, 1))
-
-    def count_tokens(tokens):
-        return torch.zeros(len(tokens), VOCABULARY_SIZE).scatter_(1, tokens, 1)
-
-    steps = train_on_two_reports(model, tmp_path, count_tokens, declared_count=2)
-
-    scores = score_rows(steps["0.weight"].T[CANDIDATES])
-    assert count_recovered(scores, CANDIDATES, PLANTED_TOKENS) == 0
-
-
 def test_upload_size_does_not_depend_on_the_count_of_changed_rows(tmp_path):
     sizes, model = [], nn.Sequential(nn.Linear(2048, 100, bias=False))
+    config_text = 'name = "x"\nhas_table.0 = false\nblocks = [{ name = "0", tensors = ["*"] }]'
+    (tmp_path / "federation.toml").write_text(config_text)
     with start_federation(model, tmp_path, trained_table=None) as cluster:
         for row_count in (5, 40):
             with Client(directory := cluster.enroll_site(f"site-{row_count}")) as client:

@@ -23,6 +23,7 @@ from tests.support import run_blockfed, write_init_inputs
 
 CONFIG = """
 name = "x"
+has_table.slide = false
 blocks = [
     { name = "text", tensors = ["text.*"], modalities = ["report"] },
     { name = "head", tensors = ["head.*"], modalities = ["pathology", "report"] },

@@ -52,7 +52,8 @@ def test_head_of_a_new_federation_needs_8192_examples(tmp_path):
 
 
 def test_federation_without_a_stored_value_keeps_512_until_the_upgrade_step(tmp_path, monkeypatch):
-    monkeypatch.setattr(FederationConfig, "settings", Settings())  # what `init` of 0.3.0 stored
+    settings = Settings(has_table={"slide": False})  # otherwise what `init` of 0.3.0 stored
+    monkeypatch.setattr(FederationConfig, "settings", settings)
     with create_cluster(tmp_path) as cluster:
         sites = enroll_sites(cluster)
 

@@ -27,6 +27,7 @@ name = "policy"
 rounds = { min_contributors = 1 }
 cluster = { chunk_bytes = 512, batch_delay_seconds = 0.02 }
 model = { trained_tables = ["text.embedding.weight"] }
+modalities.codes.has_tokens = false
 blocks = [
     { name = "encoder.text", tensors = ["text.*"], modalities = ["report"] },
     { name = "encoder.codes", tensors = ["codes.*"], modalities = ["codes"] },

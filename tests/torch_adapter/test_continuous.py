@@ -334,7 +334,9 @@ def test_untrained_blocks_are_neither_declared_nor_carried(cluster, enroll_site,
 
 def test_lookup_table_policy_stops_the_update(tmp_path):
     paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
-    paths[0].write_text('name = "tables"\nblocks = [{ name = "all", tensors = ["*"] }]')
+    paths[0].write_text(
+        'name = "tables"\nhas_table.all = false\nblocks = [{ name = "all", tensors = ["*"] }]'
+    )
     write_initial_model(nn.Linear(1, 256, bias=False), paths[1], paths[0])
     model = nn.Embedding(256, 1)
 

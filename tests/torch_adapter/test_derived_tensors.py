@@ -25,6 +25,7 @@ CONFIG = """
 name = "derived"
 rounds = { min_contributors = 1 }
 cluster = { chunk_bytes = 65536 }
+has_table.all = false
 blocks = [{ name = "all", tensors = ["*"] }]
 """
 

@@ -15,6 +15,7 @@ from blockfed.torch.tensors.snapshot import carry_change
 CONFIG = """
 name = "memory"
 rounds = { min_contributors = 1, close_when_complete = true }
+has_table.all = false
 blocks = [{ name = "all", tensors = ["*"] }]
 """
 

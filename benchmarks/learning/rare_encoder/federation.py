@@ -8,6 +8,7 @@ import multiprocessing
 import re
 import tempfile
 import time
+import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -37,6 +38,8 @@ def write_configuration(model, directory, options):
     if options.momentum:
         keys = f'optimizer = "nesterov"\nmomentum = {options.momentum}'
         text = text.replace("[[blocks]]", f"[[blocks]]\n{keys}")
+    names = [block["name"] for block in tomllib.loads(text)["blocks"]]
+    text += "\n[has_table]\n" + "".join(f'"{name}" = false\n' for name in names)
     text += "\n[rounds]\nduration_seconds = 86400\n"
     config_path.write_text(f"{text}[cluster]\nbatch_delay_seconds = 0.1\n")
     return config_path, model_path

@@ -161,8 +161,8 @@ def _print_lookup_tables(schema: Schema, settings: Settings) -> None:
     if (others := set(modalities) - token_modalities) or not sources:
         print(
             f"Found no token table in {format_names(others, len(others)) or 'the model'}. If words "
-            "or codes enter there, list the tensor that reads them in model.lookup_tables, or set "
-            "modalities.NAME.has_tokens."
+            "or codes enter there, list the tensor that reads them in model.lookup_tables. If it "
+            "has under 256 rows or is not in the model, set modalities.NAME.has_tokens = true."
         )
     thresholds = compute_thresholds(schema, settings)
     for threshold in sorted({threshold.min_examples for threshold in thresholds.values()}):

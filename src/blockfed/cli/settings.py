@@ -107,6 +107,8 @@ def _print_settings(settings: Settings, as_json: bool) -> None:
         print(f"min_examples.{block} = {count}")
     for block in settings.frozen_blocks:
         print(f"frozen.{block} = true")
+    for block, has_table in settings.has_table.items():
+        print(f"has_table.{block} = {str(has_table).lower()}")
     for block, optimizer in settings.optimizers.items():
         for name, value in optimizer.model_dump(mode="json").items():
             print(f"blocks.{block}.{name} = {value}")

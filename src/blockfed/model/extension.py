@@ -18,6 +18,7 @@ from blockfed.model.schema import (
     format_names,
     match_model_patterns,
 )
+from blockfed.model.token_inputs import validate_token_inputs
 
 APPEND_ONLY = "a running model can only gain new blocks"
 
@@ -61,12 +62,21 @@ def build_extension(
             f"the model file omits existing blocks and changes the metadata {format_names(keys)}; "
             "write the file from the whole module"
         )
-    return SchemaExtension(
+    extension = SchemaExtension(
         blocks=blocks,
         tensors=tensors,
         file_metadata=metadata,
         lookup_tables={name: value for name, value in new.lookup_tables.items() if name in tensors},
     )
+    old_modalities = list_modalities(schema.blocks)  # the running settings apply to these
+    modalities = {
+        name: table
+        for name in config.modality_names
+        if (table := (settings if name in old_modalities else config).modalities.get(name))
+    }
+    settings = config.settings.replace(modalities=modalities)
+    validate_token_inputs(schema.append_extension(extension), settings, existing_names)
+    return extension
 
 
 def select_new_settings(schema: Schema, config: FederationConfig) -> dict[str, JsonValue]:
@@ -76,7 +86,7 @@ def select_new_settings(schema: Schema, config: FederationConfig) -> dict[str, J
     for name in sorted(config.modalities.keys() - modalities):
         table = config.modalities[name].model_dump(exclude_none=True)
         values |= {f"modalities.{name}.{key}": value for key, value in table.items()}
-    for section in ("min_examples", "frozen"):
+    for section in ("min_examples", "frozen", "has_table"):
         table = getattr(config, section)
         values |= {f"{section}.{name}": table[name] for name in sorted(table.keys() - blocks)}
     return values

@@ -63,7 +63,7 @@ TABLE_COMMENT = """\
 # is held in a round with too few of that modality's examples, not counting the largest site's:
 #   rounds.min_table_examples = 16384  if the block reads only that modality
 #   rounds.min_mixed_examples = 8192   if it names further modalities, or none
-#   modalities.NAME.has_tokens = true  marks a modality in which `blockfed init` finds no table
+# List any table that is missing here in lookup_tables: a bare parameter, or a layer over counts.
 # List a table in position_tables instead if its indexes do not depend on patient data.
 """
 

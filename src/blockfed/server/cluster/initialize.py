@@ -25,6 +25,7 @@ from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import Schema, TensorKind, build_schema, validate_overlaps
+from blockfed.model.token_inputs import validate_token_inputs
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
@@ -71,6 +72,7 @@ def initialize_federation(
     model.merge_ties()
     layout = Layout(build_schema(config, model.headers, model.metadata))
     validate_overlaps(model.overlaps, layout.schema.tensors)
+    validate_token_inputs(layout.schema, config.settings)
     frozen_sizes = (model.headers[name].byte_count for name in layout.schema.frozen_base)
     chunk_bytes = config.cluster.chunk_bytes
     chunk_count = len(layout.chunks) + sum(-(-size // chunk_bytes) for size in frozen_sizes)

@@ -17,6 +17,7 @@ from pydantic import model_validator
 
 from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig, EncodingConfig, SecureAggregationConfig
+from blockfed.model.lookup_tables import MIN_VOCABULARY_SIZE
 from blockfed.model.record import Record, compute_digest
 from blockfed.protocol.errors import RefusalReason
 from blockfed.testing.history.events import BlockObservation, Submit
@@ -153,6 +154,9 @@ class Probe(Record):
             )
             for name in (*names, *self.appended_blocks[:extension_count])
         ]
+        max_axis = max(self.chunk_bytes // 4, self.chunk_count)
+        if self.continuous_site_count or max_axis >= MIN_VOCABULARY_SIZE:
+            tables["has_table"] = {f'"{b.name}"': False for b in blocks if not b.private}
         entries = [(f"[{name}]", values) for name, values in tables.items()]
         entries += [("[[blocks]]", block.model_dump(exclude_defaults=True)) for block in blocks]
         lines = ['name = "probe"']

@@ -11,6 +11,7 @@ from blockfed.model.evaluation import MAX_METRICS_PER_VERSION
 from blockfed.model.ledger import AcceptedUpdate, BlockHealth, HoldReason, Ledger
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES, compute_thresholds
+from blockfed.model.token_inputs import list_table_alerts
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.masks import GET_MASK_LIMITS, MaskLimits
 from blockfed.protocol.operators import BlockStatus, ClusterStatus, LostWorker, WorkerStatus
@@ -76,7 +77,8 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         + list_study_alerts(state_store)
         + _list_capacity_alerts(context, mask_replies.values()),
         "sites": list_error_alerts(state_store),
-        "blocks": _list_block_alerts(context, blocks),
+        "blocks": _list_block_alerts(context, blocks)
+        + list_table_alerts(context.layout.schema, state.settings),
         "learning": [
             *list_agreement_alerts(state_store),
             *_list_regression_alerts(context),

@@ -12,7 +12,8 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.rules.encodings import replace_encodings
 
-MAPPING_SECTIONS = ("min_examples", "frozen", "hyperparameters")  # their keys are not fixed
+# Their keys are not fixed.
+MAPPING_SECTIONS = ("min_examples", "frozen", "has_table", "hyperparameters")
 # By section whose keys are SECTION.NAME.KEY: its field of `Settings`.
 NAMED_SECTIONS = {"modalities": "modalities", "blocks": "optimizers"}
 MIXED_THRESHOLD_KEY = "rounds.min_mixed_examples"
@@ -45,6 +46,10 @@ def apply_change(
         peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
     encodings = state.settings.get_encodings(layout.schema.encodings)
     settings = _build_settings(state.settings.replace(encodings=encodings), values)
+    if names := settings.has_table.keys() - state.settings.has_table.keys():
+        state.require_feature_level(5, "has_table")
+        if unknown := sorted(names - layout.blocks.keys()):
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
     state = replace_encodings(layout, state, settings.encodings or encodings)
     settings = settings.replace(encodings=state.settings.encodings)
     return state.replace(settings=settings, peak_staleness=peak_staleness)
@@ -53,6 +58,7 @@ def apply_change(
 def _build_settings(settings: Settings, values: Mapping[str, JsonValue]) -> Settings:
     document: dict[str, Any] = {
         "frozen": {},
+        "has_table": {},
         "training": {},
         "optimizers": {},
         "hyperparameters": {},
@@ -68,7 +74,7 @@ def _build_settings(settings: Settings, values: Mapping[str, JsonValue]) -> Sett
         if not is_known or not name or bool(table_name) != (section in NAMED_SECTIONS):
             detail = (
                 f"{key!r} cannot be changed; expected rounds.KEY, retention.KEY, "
-                "training.KEY, encodings.KEY, frozen.BLOCK, min_examples.BLOCK, "
+                "training.KEY, encodings.KEY, frozen.BLOCK, has_table.BLOCK, min_examples.BLOCK, "
                 "hyperparameters.NAME, blocks.NAME.KEY or modalities.NAME.KEY"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)

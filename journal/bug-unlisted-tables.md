@@ -1,0 +1,21 @@
+# A token table that `init` did not recognize published the reports' words
+
+**Found by** an independent reproduction of the recorded site-side issues, by a model.
+
+**Symptom.** With an indexed parameter, `functional.embedding`, a layer over token counts or a plain checkpoint, one version named exactly the 6 planted words.
+It did so also with `has_tokens = true`, which `init` advised, once a round reached the threshold.
+
+**Cause.** Detection is by module type and name, and a miss only printed a note. `has_tokens` adds the threshold, but leaves the table trained.
+
+**Fix.** `init` and `model extend` refuse a shared, trained matrix with an axis of 256 or more whose modality has no table, until the operator lists the table or
+states that there is none. Blocks without modalities, as in a draft, count as one input if the model has no table at all. `status` names such an input of an older federation.
+
+`has_tokens = false` could not be the only statement: blocks without modalities have no such key, and it removes the threshold of a modality that reads text features.
+`has_table.BLOCK = false` covers both. It is by block, so that an extension does not inherit it.
+
+**What failed.** Finding tables in the autograd graph recognized 6 of 14 kinds, and reported 3 of 7 models without tokens.
+
+**Cost.** A configuration of a large model without a table needs one statement. A wrong statement, a second table of one modality, and an unrecognized table in
+`model.constants` below small layers are still not found.
+
+**Test.** `tests/privacy/test_unlisted_tables.py`.

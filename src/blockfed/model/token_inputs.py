@@ -1,0 +1,95 @@
+"""Finds the inputs that may have an unlisted token table. See journal/bug-unlisted-tables.md."""
+
+from collections import defaultdict
+from collections.abc import Collection
+
+from blockfed.errors import ConfigurationError
+from blockfed.model.config import Settings
+from blockfed.model.lookup_tables import MIN_VOCABULARY_SIZE, IndexSource
+from blockfed.model.schema import Schema, TensorKind
+
+
+def validate_token_inputs(
+    schema: Schema, settings: Settings, existing_blocks: Collection[str] = ()
+) -> None:
+    """Raise if a block other than `existing_blocks` may have a table that nobody has listed."""
+    paragraphs = []
+    for modality, names in _find_possible_tables(schema, settings, existing_blocks).items():
+        keys = _list_keys(schema, settings, modality, names)
+        lines = [
+            f"[{_format_key(keys[0][:-1])}]",
+            *(f"{_format_key(k[-1:])} = false" for k in keys),
+        ]
+        paragraphs.append(
+            f"{_describe_input(schema, modality, names)}. If a tensor reads words or codes, as an "
+            "indexed parameter or a layer over token counts does, list it in model.lookup_tables: "
+            "its training would reveal them. If none does, add this to the configuration:\n"
+            + "\n".join(lines)
+        )
+    if paragraphs:
+        raise ConfigurationError("\n".join(paragraphs))
+
+
+def list_table_alerts(schema: Schema, settings: Settings) -> list[str]:
+    """Releases before 0.4.1 have created federations without `validate_token_inputs`."""
+    alerts = []
+    for modality, names in _find_possible_tables(schema, settings, settings.frozen_blocks).items():
+        keys = _list_keys(schema, settings, modality, names)
+        alerts.append(
+            f"{_describe_input(schema, modality, names)}. If a tensor reads words or codes, each "
+            "version can reveal them, so freeze its block. If none does, run `blockfed config set "
+            f"{' '.join('.'.join(key) + '=false' for key in keys)}`"
+        )
+    return alerts
+
+
+def _find_possible_tables(
+    schema: Schema, settings: Settings, ignored_blocks: Collection[str]
+) -> dict[str, list[str]]:
+    """Return the large, shared, trained matrices by modality; "" for blocks without any."""
+    blocks = {block.name: block for block in schema.blocks}
+    sources = {
+        frozenset(blocks[schema.tensors[name].block].modalities)
+        for name, source in schema.lookup_tables.items()
+        if source is IndexSource.DATA
+    }
+    # A table in a block of slides and reports is that of the reports, if they have their own.
+    known_inputs = {x for s in sources if not any(o and o < s for o in sources) for x in s}
+    known_inputs |= {name for name, x in settings.modalities.items() if x.has_tokens is False}
+    known_inputs |= {""} if sources else set()  # such a block then reads the encoders' features
+    tables = defaultdict(list)
+    for name, tensor in schema.tensors.items():
+        block = blocks[tensor.block]
+        if (
+            len(tensor.shape) > 1
+            and max(tensor.shape) >= MIN_VOCABULARY_SIZE
+            and tensor.kind is not TensorKind.CONSTANT
+            and name not in schema.lookup_tables
+            and not (block.private or block.name in ignored_blocks)
+            and settings.has_table.get(block.name) is not False
+        ):
+            for modality in sorted(set(block.modalities or [""]) - known_inputs):
+                tables[modality].append(name)
+    return tables
+
+
+def _describe_input(schema: Schema, modality: str, names: list[str]) -> str:
+    subject = f"modality {modality!r}" if modality else "the blocks without modalities"
+    largest_name = max(names, key=lambda name: max(schema.tensors[name].shape))
+    return (
+        f"no token table is known in {subject}, but {largest_name!r} of shape "
+        f"{schema.tensors[largest_name].shape} or another matrix could be one"
+    )
+
+
+def _list_keys(
+    schema: Schema, settings: Settings, modality: str, names: list[str]
+) -> list[tuple[str, ...]]:
+    """Return the keys whose value false states that `names` are no tables."""
+    if modality and not ((config := settings.modalities.get(modality)) and config.has_tokens):
+        return [("modalities", modality, "has_tokens")]
+    return [("has_table", x) for x in sorted({schema.tensors[name].block for name in names})]
+
+
+def _format_key(parts: tuple[str, ...]) -> str:
+    return ".".join(f'"{part}"' if "." in part else part for part in parts)
