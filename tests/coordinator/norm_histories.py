@@ -1,6 +1,7 @@
 """Runs the guard over many rounds.
 
-`python -m tests.coordinator.norm_histories FIRST_SEED COUNT` counts its errors on random histories.
+`python -m tests.coordinator.norm_histories FIRST_SEED COUNT` counts its errors on random histories,
+and fails if one exceeds its bound.
 """
 
 import math
@@ -12,6 +13,14 @@ from blockfed.model.ledger import Ledger
 from tests.coordinator.test_guard import HELD, create_sites, create_update, run_round
 
 FAULT_FACTOR = 1000
+# By error: the count that it is a share of, and its bound. Samples of 40 to 300 histories vary.
+MAX_SHARES = {
+    "honest updates refused": ("honest updates", 0.02),
+    "honest updates refused, constant": ("honest updates", 0),
+    "honest contributions held": ("honest updates", 0.005),
+    "versions with a fault": ("faulty updates", 0.11),
+    "versions with a fault of a minority": ("faulty updates", 0.02),
+}
 SCHEDULES = {
     "constant": lambda progress: 1,
     "decay": lambda progress: 30**-progress,
@@ -101,8 +110,13 @@ def count_errors(seed, round_count=100):
     return counts
 
 
-if __name__ == "__main__":
-    first_seed, seed_count = map(int, sys.argv[1:])
+def check_histories(first_seed, seed_count):
     totals = sum(map(count_errors, range(first_seed, first_seed + seed_count)), Counter())
     for name, total in sorted(totals.items()):
         print(f"{name}: {total}")
+    for name, (reference, max_share) in MAX_SHARES.items():
+        assert totals[name] <= max_share * totals[reference], name
+
+
+if __name__ == "__main__":
+    check_histories(*map(int, sys.argv[1:]))

@@ -8,7 +8,7 @@ from blockfed.model.config import BlockConfig, RoundConfig, Settings
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate, HoldReason, Ledger
 from blockfed.model.manifest import BlockEntry
-from blockfed.model.schema import Schema
+from blockfed.model.schema import Schema, TensorSchema
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import Refusal, SequenceId
@@ -21,6 +21,14 @@ BLOCK = BlockConfig(name="encoder", tensors=("*",), modalities=("xray",))
 LAYOUT = Layout(Schema(chunk_bytes=4096, blocks=(BLOCK,), tensors={}))
 COUNT, NORM = "invalid_example_count", "norm_outlier"
 HELD = HoldReason.OUTLIER
+
+
+class EverySite:
+    def __contains__(self, name):
+        return True
+
+
+EVERY_SITE = EverySite()
 
 
 def create_sites(names, modalities=("xray",)):
@@ -51,7 +59,8 @@ def run_round(updates, sites=None, parent=None, **round_config):
     entries = {BLOCK.name: BlockEntry(revision=0, contributor_count=0, chunks=())}
     record = VersionRecord.build(None, "0" * 64, entries, parent or Ledger(), 0)
     open_round = OpenRound(LAYOUT, record)
-    verdicts = {update.site: open_round.guard.judge_update(update, settings) for update in updates}
+    enrolled_sites = sites or EVERY_SITE
+    verdicts = {u.site: open_round.guard.judge_update(u, settings, enrolled_sites) for u in updates}
     results = {site: v.reason for site, v in verdicts.items() if isinstance(v, Refusal)}
     batch = BatchRecord(
         batch_id=SequenceId(1, 1),
@@ -137,7 +146,9 @@ def test_larger_count_never_gets_less_weight(site_count):
 
     for _ in range(50):
         guard = OutlierFilter(LAYOUT, run_round(draw_updates(site_count, 0.3))[1])
-        verdicts = [guard.judge_update(u, Settings()) for u in draw_updates(site_count + 20, 2)]
+        verdicts = [
+            guard.judge_update(u, Settings(), EVERY_SITE) for u in draw_updates(site_count + 20, 2)
+        ]
         accepted = [verdict for verdict in verdicts if not isinstance(verdict, Refusal)]
         accepted.sort(key=lambda update: update.example_counts[BLOCK.name])
         weights = [update.weights[BLOCK.name] for update in accepted]
@@ -182,7 +193,7 @@ def test_site_that_holds_one_block_also_holds_its_others_above_100_medians(norm,
         for site, values in {"faulty": norms, "a": ones, "b": ones}.items()
     }
 
-    outliers = guard.find_outlier_sites(updates, norms, Settings())
+    outliers = guard.find_outlier_sites(updates, norms, Settings(), EVERY_SITE)
 
     assert outliers == dict.fromkeys(expected, ("faulty",))
 
@@ -193,9 +204,9 @@ def test_changed_settings_apply_to_the_next_verdict():
         create_update("a", norm=90),
     )
 
-    assert guard.judge_update(update, Settings()) == update
+    assert guard.judge_update(update, Settings(), EVERY_SITE) == update
     strict_settings = Settings(rounds=RoundConfig(max_norm_ratio=10))
-    assert guard.judge_update(update, strict_settings).reason == NORM
+    assert guard.judge_update(update, strict_settings, EVERY_SITE).reason == NORM
 
 
 @pytest.mark.parametrize(
@@ -224,7 +235,7 @@ def test_sites_that_exit_after_one_step_get_no_site_refused(step_count):
     updates = create_updates(2, count=16, step_count=1)
     updates.append(create_update("third", 16 * step_count, norm=3000, step_count=step_count))
 
-    assert run_two_rounds(updates) == ({"third": HELD}, {"third": 200 * 16})
+    assert run_two_rounds(updates) == ({}, {})
 
 
 @pytest.mark.parametrize(("small_norm", "large_norm"), [(1, 0), (0, 1), (0, 0)])
@@ -243,7 +254,7 @@ def test_refusal_does_not_depend_on_the_values_of_other_sites(fields):
     def get_refusal(value):
         updates = create_updates(3, count=value, norm=value, buffer_norm=value)
         guard = OutlierFilter(LAYOUT, run_round(updates)[1])
-        return guard.judge_update(create_update("faulty", **fields), Settings()).detail
+        return guard.judge_update(create_update("faulty", **fields), Settings(), EVERY_SITE).detail
 
     assert get_refusal(137) == get_refusal(211)
 
@@ -385,22 +396,18 @@ def test_two_sites_that_count_tokens_are_refused(other_count):
 
 
 @pytest.mark.parametrize(
-    ("small_fields", "large_fields"),
+    ("small_fields", "large_fields", "limited_count"),
     [
-        ({"count": 16}, {"count": 300_000}),
-        ({"count": 1, "step_count": 1}, {"count": 10**7, "step_count": 10**5}),
+        ({"count": 16}, {"count": 300_000}, 9 * (6 * 16 + 200 * 16)),
+        ({"count": 1, "step_count": 1}, {"count": 10**7, "step_count": 10**5}, 9 * 10**5),
     ],
 )
-def test_two_large_sites_beside_very_small_ones_are_only_limited(small_fields, large_fields):
+def test_two_large_sites_beside_very_small_ones_are_only_limited(
+    small_fields, large_fields, limited_count
+):
     updates = create_updates(6, **small_fields) + create_updates(2, "large", **large_fields)
 
-    _, ledger = run_round(updates)
-
-    limited_count = 9 * (6 * small_fields["count"] + 200 * max(10, small_fields["count"]))
-    assert run_round(updates, parent=ledger)[0] == {
-        "large-0": limited_count,
-        "large-1": limited_count,
-    }
+    assert run_two_rounds(updates)[1] == {"large-0": limited_count, "large-1": limited_count}
 
 
 @pytest.mark.xfail(strict=True, reason="two honest sites can be as large")
@@ -415,3 +422,72 @@ def test_large_honest_masked_update_is_not_refused():
     large = create_update("large", 300_000).replace(applied_weights={BLOCK.name: 300_000})
 
     assert run_two_rounds([*create_updates(3), large])[1].get("large") != COUNT
+
+
+@pytest.mark.parametrize("factor", [28, 150, 250, 1000])
+def test_count_that_its_steps_do_not_explain_gets_nine_tenths_of_the_weight(factor):
+    updates = create_updates(4, step_count=100)
+    _, ledger = run_round(updates)
+    updates[0] = create_update("site-0", 1000 * factor, step_count=100)
+
+    assert run_round(updates, parent=ledger)[0] == {"site-0": 9 * 3000}
+    assert run_round(updates, parent=ledger, max_count_ratio=10_000)[0] == {}
+    assert run_round(updates, parent=ledger, max_count_ratio="inf")[0] == {}
+
+
+def test_large_site_whose_steps_explain_its_count_keeps_its_weight():
+    counts = [50, 120, 600, 10_000, 200_000]
+    updates = [create_update(str(count), count, step_count=count // 10) for count in counts]
+
+    assert run_two_rounds(updates) == ({}, {})
+
+
+def test_revoked_sites_set_no_limit_in_the_open_round():
+    updates = create_updates(3, count=10**8)
+    guard = OutlierFilter(LAYOUT, run_round(create_updates(4, "old", norm=1e-6))[1])
+    settings = Settings()
+
+    assert isinstance(guard.judge_update(updates[0], settings, EVERY_SITE), Refusal)
+    assert guard.judge_update(updates[0], settings, {"site-0"}) == updates[0]
+
+
+@pytest.mark.parametrize(
+    ("other_count", "expected"), [(40_000, {}), (150, {"encoder": ("large",)})]
+)
+def test_count_that_is_ordinary_in_other_blocks_holds_no_first_round(other_count, expected):
+    updates = [*create_updates(3, count=150), create_update("large", 60_000)]
+    updates += [
+        update.replace(example_counts={"trunk": other_count}, norms={}, buffer_norms={})
+        for update in create_updates(6, "other")
+    ]
+    updates_by_site, guard = {u.site: u for u in updates}, OutlierFilter(LAYOUT, Ledger())
+
+    assert (
+        guard.find_outlier_sites(updates_by_site, ["encoder"], Settings(), EVERY_SITE) == expected
+    )
+
+
+def test_refusal_for_a_buffer_norm_names_the_buffers():
+    tensors = {
+        name: TensorSchema(dtype="F32", shape=(4,), block=BLOCK.name, kind=kind)
+        for name, kind in {"token_counts": "buffer", "weight": "parameter"}.items()
+    }
+    layout = Layout(Schema(chunk_bytes=4096, blocks=(BLOCK,), tensors=tensors))
+    guard = OutlierFilter(layout, run_round(create_updates(3))[1])
+
+    refusal = guard.judge_update(create_update("a", buffer_norm=1000), Settings(), EVERY_SITE)
+
+    assert "its buffers are 'token_counts';" in refusal.detail
+
+
+@pytest.mark.xfail(strict=True, reason="a first round has no limit, and acceptance is final")
+@pytest.mark.parametrize("fields", [{"count": 10**12}, {"norm": 10_000}], ids=["count", "norm"])
+def test_fault_in_a_first_round_holds_no_block(fields):
+    assert HELD not in run_round([*create_updates(12), create_update("a", **fields)])[0].values()
+
+
+@pytest.mark.xfail(strict=True, reason="without step counts, an honest site can be as large")
+def test_inflated_count_without_steps_gets_nine_tenths_of_the_weight():
+    updates = [*create_updates(3), create_update("inflated", 250_000)]
+
+    assert run_two_rounds(updates)[1]["inflated"] <= 9 * 3000

@@ -6,7 +6,7 @@ import pytest
 
 from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.rules.guard_samples import SAMPLE_LIFETIME_ROUNDS
-from tests.coordinator.norm_histories import GuardedBlock
+from tests.coordinator.norm_histories import GuardedBlock, check_histories
 from tests.coordinator.test_guard import BLOCK, COUNT, HELD, NORM
 
 
@@ -47,11 +47,17 @@ def test_samples_of_the_newest_sites_never_expire(min_contributors, site_count):
 
 
 @pytest.mark.parametrize("norm", [0.05, 0.001])
-def test_1000_fold_fault_after_a_decay_holds_the_block_once(norm):
+def test_1000_fold_fault_after_a_decay_is_refused_beside_absent_sites(norm):
     block = create_block()
     block.commit_rounds([norm] * 4, 5)
 
-    assert block.commit_rounds([norm, norm, norm, 1000 * norm], 2) == [{3: HELD}, {3: NORM}]
+    assert block.commit_rounds([norm, norm, norm, 1000 * norm], 2) == [{3: NORM}, {3: NORM}]
+
+
+def test_hold_expires_the_samples_of_absent_sites():
+    block = create_block()
+
+    assert block.commit_round([0.01, 0.01, 0.01, 10]) == {3: HELD}
     assert list_sampled_sites(block) == [0, 1, 2, 3]
 
 
@@ -78,15 +84,31 @@ def test_norm_of_a_refused_update_does_not_raise_the_limit_of_its_site():
     assert block.commit_round({9: 1000}) == {9: NORM}
 
 
-@pytest.mark.parametrize(("norms", "min_contributors"), [([1000] * 4, 3), ([200], 1)])
-def test_sudden_growth_is_accepted_once_the_absent_sites_have_expired(norms, min_contributors):
-    results = create_block(min_contributors).commit_rounds(norms, SAMPLE_LIFETIME_ROUNDS + 2)
+def test_sudden_growth_of_one_site_is_accepted_once_the_absent_sites_have_expired():
+    results = create_block(1).commit_rounds([200], SAMPLE_LIFETIME_ROUNDS + 2)
 
-    assert results[-2:] == [dict.fromkeys(range(len(norms)), NORM), {}]
+    assert results[-2:] == [{0: NORM}, {}]
 
 
-def test_sudden_growth_of_all_sites_is_refused_for_one_round():
-    assert create_block().commit_rounds([1000] * 10, 2) == [dict.fromkeys(range(10), NORM), {}]
+@pytest.mark.parametrize("site_count", [3, 4, 10])
+def test_sudden_growth_of_all_active_sites_is_refused_for_one_round(site_count):
+    results = create_block().commit_rounds([1000] * site_count, 2)
+
+    assert results == [dict.fromkeys(range(site_count), NORM), {}]
+
+
+@pytest.mark.xfail(strict=True, reason="a verdict cannot use the open round's other updates")
+def test_restart_of_a_schedule_gets_no_site_refused():
+    assert create_block().commit_round([200] * 10) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the restart of a schedule")
+def test_lasting_fault_of_all_active_sites_stays_refused():
+    assert create_block().commit_rounds([1000] * 3, 2)[1] == dict.fromkeys(range(3), NORM)
+
+
+def test_errors_on_random_histories_are_within_their_bounds():
+    check_histories(20_000, 40)
 
 
 def test_ledger_with_the_drift_of_release_031_sets_limits():

@@ -8,7 +8,14 @@ from blockfed.model.config import Settings
 from blockfed.server.coordinator.rules.acceptances import Acceptance
 from blockfed.server.coordinator.rules.guard import OutlierFilter
 from blockfed.server.coordinator.updates import batch
-from tests.coordinator.test_guard import BLOCK, LAYOUT, create_update, create_updates, run_round
+from tests.coordinator.test_guard import (
+    BLOCK,
+    EVERY_SITE,
+    LAYOUT,
+    create_update,
+    create_updates,
+    run_round,
+)
 
 
 def create_guard(**fields):
@@ -24,7 +31,7 @@ def create_acceptance(update):
 
 def validate_update(guard, update, acceptance=None):
     """Return the refusal, or else the update as it is accepted."""
-    store = mock.Mock(round=mock.Mock(is_sealed=False, guard=guard))
+    store = mock.Mock(round=mock.Mock(is_sealed=False, guard=guard), sites=EVERY_SITE)
     store.state.settings, store.find_acceptance.return_value = Settings(), acceptance
     uploads = {mock.Mock(site=update.site): mock.Mock(checksum=1)}
     with mock.patch.object(batch, "_measure_uploads", return_value=({update.site: update}, {})):
@@ -60,7 +67,7 @@ def test_resent_update_keeps_its_verdict_under_other_limits(update, later_fields
 def test_fault_that_was_accepted_without_limits_holds_its_block_in_a_later_round(fields):
     updates = {u.site: u for u in [create_update("faulty", **fields), *create_updates(2)]}
 
-    outliers = create_guard().find_outlier_sites(updates, [BLOCK.name], Settings())
+    outliers = create_guard().find_outlier_sites(updates, [BLOCK.name], Settings(), EVERY_SITE)
 
     assert outliers == {BLOCK.name: ("faulty",)}
 

@@ -12,6 +12,7 @@ ORDINARY_SIZE_RATIO = 5
 # admits them without a step count, and stays below a 1,000-fold fault.
 MAX_SIZE_ALLOWANCE = 9.5
 MAX_TOTAL_RATIO = 9  # a site with up to 90% of a block's examples is never limited
+DEFAULT_COUNT_RATIO = 200  # a higher `max_count_ratio` raises the limit with step counts alike
 IMPLAUSIBLE_COUNT_FACTOR = 5  # on `max_count_ratio`: by default, 1,000 times the largest other site
 GROUP_COUNT_FACTOR = 20  # on that limit, if several sites exceed it: their agreement is evidence
 MIN_MEDIAN_COUNT = 10  # a ratio to a smaller count means little
@@ -23,6 +24,20 @@ def compute_median(samples: Collection[float], min_sample_count: int) -> float |
         return None
     index = (len(samples) - 1) // 2
     return float(np.partition(np.fromiter(samples, np.float64, len(samples)), index)[index])
+
+
+def correct_median_norm(
+    median: float, norms: Mapping[str, float], ages: Mapping[str, int], max_ratio: float
+) -> float:
+    """Return the reference for norms, which absent sites' samples must not keep from following.
+
+    The samples of the newest rounds with `MIN_SAMPLE_COUNT` sites lower `median` if all are below
+    it, and raise it only if all exceed its limit: any smaller growth would admit a fault.
+    """
+    samples = sorted((ages.get(site, 0), norm) for site, norm in norms.items() if norm > 0)
+    max_age = samples[:MIN_SAMPLE_COUNT][-1][0]
+    newest = [norm for age, norm in samples if age <= max_age]
+    return min(newest) if min(newest) > max_ratio * median else min(median, max(newest))
 
 
 def compute_count_median(counts: Collection[float], max_ratio: float) -> float:
@@ -81,7 +96,7 @@ def find_implausible_group(
 class CountLimit:
     """An example count is clipped to the limit if it dwarfs both the median and the others' total.
 
-    All sites have the same limit, so a larger count never gets less weight.
+    Sites with the same step count have the same limit, so a larger count never gets less weight.
     """
 
     def __init__(self, counts: Collection[float], median: float, max_ratio: float) -> None:
@@ -90,7 +105,14 @@ class CountLimit:
         self._other_total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
         if max(counts) > limit:  # a single large site does not raise its own limit
             self._other_total -= limit
+        self._total_without_largest = sum(min(count, limit) for count in sorted(counts)[:-1])
+        self._ratio = MAX_TOTAL_RATIO * max(1, max_ratio / DEFAULT_COUNT_RATIO)
 
-    def compute_limit(self) -> float:
-        """Return the largest count that keeps its full weight."""
+    def compute_limit(self, expected_count: float | None = None) -> float:
+        """Return the largest count that keeps its full weight.
+
+        `expected_count` is the site's step count times the sites' median examples per step.
+        """
+        if expected_count:
+            return self._ratio * max(self._total_without_largest, expected_count)
         return max(self.ordinary_limit, MAX_TOTAL_RATIO * self._other_total)

@@ -136,6 +136,6 @@ def seal_round(
         HoldReason.TOO_FEW_EXAMPLES,
     )
     outliers = open_round.guard.find_outlier_sites(
-        open_round.updates, sealed.buffer_weights, settings
+        open_round.updates, sealed.buffer_weights, settings, sites
     )
     return replace(sealed, outlier_sites=outliers).hold_blocks(outliers, HoldReason.OUTLIER)

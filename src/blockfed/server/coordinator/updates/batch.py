@@ -179,7 +179,9 @@ def validate_uploads(
         if acceptance and acceptance.matches_content(update, prepared.checksum):
             updates[upload.site] = update.replace(limited_counts=acceptance.update.limited_counts)
             continue
-        verdict = open_round.guard.judge_update(update, state_store.state.settings)
+        verdict = open_round.guard.judge_update(
+            update, state_store.state.settings, state_store.sites
+        )
         if isinstance(verdict, Refusal):
             faults[upload.site] = verdict
         else:

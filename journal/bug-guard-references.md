@@ -1,0 +1,34 @@
+# The guard compared with the wrong sites
+
+**Found by** independent tests of the servers, by a model, as regressions since release 0.3.1.
+
+**Symptom.** One of four counts, inflated 250-fold at equal steps, had 98.5% of a block. An honest site with 200,000 examples and matching steps held its first round.
+Beside absent sites, a 1,000-fold fault passed after a decay, and a restart was refused for 25 rounds. Revoked sites' norms got the enrolled ones refused.
+A site that was large only in a rare block held that block's first round. A refusal for a buffer's norm named no tensor.
+
+**Cause.** Absent and revoked sites set the median norm, and the count limit ignored steps and the other blocks.
+
+**Fix.** Only the references change. A verdict still does not depend on the order of arrival, and an accepted update stays accepted.
+
+| Reference | Now |
+|---|---|
+| Norms | The newest rounds with three sites lower the median, and raise it if all exceed its limit. |
+| Counts, with steps | 9 times the larger of the others' total and the count that the steps explain. Refusals keep the former limit, or inflated steps would escape. |
+| Samples | Those of sites that are no longer enrolled are omitted at once. |
+| A first round's counts | One within 9 times the median of all the round's sites holds nothing. |
+
+| `norm_histories 20000 300` | Honest updates refused | Versions with a fault | Of a minority |
+|---|---|---|---|
+| Before | 1,078 | 480 | 81 |
+| **Now** | 1,051 | 536 | 79 |
+| The newest samples alone | 930 | 663 | 91 |
+
+**What failed.** Raising the reference after any growth admitted a 1,000-fold fault. The first count rule ignored `max_count_ratio`, so `inf` did not turn it off.
+
+**Cost.** A lasting fault of all the newest sites looks like a restart, and passes after 1 round instead of 25. An honest site with over 90% of a block's examples, and no more
+steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.
+
+**Still open.** A true fault in a block's first round holds it once: no earlier sample exists, and the update is accepted and folded before the others arrive.
+A restart is refused for one round, and an inflated count without steps gets 200 medians.
+
+**Tests.** `tests/coordinator/test_guard.py` and `test_guard_samples.py`, which also asserts the bounds of `norm_histories`.
