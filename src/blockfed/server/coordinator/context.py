@@ -260,6 +260,8 @@ class LeaderContext(LeaderTerm):
         duration_seconds = state.settings.rounds.duration_seconds
         schedule = Schedule(now, state.deadline - time.time(), duration_seconds)
         schedule.extend_for_sites(self.state_store.list_voided_sites(), now)
+        void_times = self.state_store.round.sealed_void_times
+        schedule.resume_member_wait([now - max(0, time.time() - at) for at in void_times])
         return schedule
 
     def await_expiring_updates(self) -> None:

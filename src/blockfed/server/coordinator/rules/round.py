@@ -60,6 +60,7 @@ class OpenRound:
         self.guard = OutlierFilter(layout, parent.ledger)
         self._metric_bytes = 0
         self.sealed_sections: tuple[SectionId, ...] = ()
+        self.sealed_void_times: tuple[float, ...] = ()  # Unix times of the voids since the seal
         # By site, once a commit has begun to send sums across regions: the updates in those sums.
         self.reduced_update_ids: dict[str, str] = {}
         # Soft state: those whose voided updates conflict with others' `allowed_regions`.
@@ -116,6 +117,8 @@ class OpenRound:
         if batch.sealed_sections:
             self.sealed_sections = batch.sealed_sections
             self.table.apply_round_event(Event.SEAL)
+        if batch.voided_at:
+            self.sealed_void_times += (batch.voided_at,)
         if batch.starts_reduction:
             self.reduced_update_ids = {site: u.update_id for site, u in self.updates.items()}
         if batch.discards_accumulators:

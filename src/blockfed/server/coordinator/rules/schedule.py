@@ -1,7 +1,7 @@
 """Decides when the open round closes. Pure, with monotonic time as an input."""
 
 from collections import Counter
-from collections.abc import Collection, Container, Iterable
+from collections.abc import Collection, Container, Iterable, Sequence
 from typing import Literal
 
 from blockfed.server.coordinator.records import MIN_ROUND_FRACTION
@@ -26,6 +26,7 @@ class Schedule:
         # No other site waits for these. By lost group, or None for those with a deferred upload.
         self.excused_sites: dict[str | None, set[str]] = {}
         self.due_at: float | None = None
+        self._member_wait_start: float | None = None  # if an earlier leader started that wait
         self._cutoff: float | None = None
         self._restart_counts: Counter[str] = Counter()  # by cause
 
@@ -46,6 +47,11 @@ class Schedule:
         """Apply a lower `duration_seconds` to the wait for a sealed round's members."""
         self._duration_seconds = min(self._duration_seconds, duration_seconds)
 
+    def resume_member_wait(self, void_times: Sequence[float]) -> None:
+        """Continue an earlier leader's wait for the members of a sealed round with these voids."""
+        self._restart_counts["void"] = len(void_times)
+        self._member_wait_start = max(void_times[:MAX_EXTENSION_RESTARTS], default=None)
+
     def restrict_extension(self, sites: Container[str]) -> None:
         """Stop waiting for every site that is not in `sites`."""
         self._awaited_until = {s: until for s, until in self._awaited_until.items() if s in sites}
@@ -54,7 +60,7 @@ class Schedule:
         """Grant a whole extension again, because `cause` has undone or blocked the resends."""
         self._restart_counts[cause] += 1
         if self._restart_counts[cause] <= MAX_EXTENSION_RESTARTS:
-            self.due_at = self._cutoff = None
+            self.due_at = self._member_wait_start = self._cutoff = None
 
     def get_cutoff(
         self,
@@ -80,7 +86,8 @@ class Schedule:
                 now < until and site not in accepted_sites and not self.is_excused(site)
                 for site, until in self._awaited_until.items()
             )
-            is_extended |= has_returning_member and now < self.due_at + self._duration_seconds
+            start = self.due_at if self._member_wait_start is None else self._member_wait_start
+            is_extended |= has_returning_member and now < start + self._duration_seconds
             self._cutoff = None if is_extended else now
         return self._cutoff
 
