@@ -6,6 +6,7 @@ import pytest
 from blockfed.aggregation.optimizers import advance_chunk
 from blockfed.aggregation.weights import average_metrics
 from blockfed.codec.kernels import compute_squared_norm, encode_values, fold_payloads
+from blockfed.model.codec import Encoding
 from blockfed.model.config import BlockConfig
 from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
@@ -60,3 +61,17 @@ def test_mean_of_the_lowest_float16_value_is_that_value():
     )
 
     assert step.values == values
+
+
+def test_ternary_steps_near_the_float16_maximum_are_finite():
+    config = BlockConfig(name="block", tensors=("*",))
+    chunk = Chunk(0, "block", TensorKind.PARAMETER, "F16", 0, 4 * 4096, ())
+    values, residual = np.zeros(4096, np.float32), None
+    delta = np.random.default_rng(0).uniform(-65_000, 65_000, 4096).astype(np.float32)
+
+    for _ in range(12):
+        step = advance_chunk(config, chunk, values, (), delta, 1, Encoding.TERNARY, residual)
+        values, residual, delta = step.values, step.residual, -0.001 * step.values
+
+    assert np.abs(values).max() <= 65_504
+    assert not advance_chunk(config, chunk, values, (), values, 1, Encoding.TERNARY, residual)

@@ -11,7 +11,7 @@ from blockfed.testing import LocalCluster
 from tests.compatibility import programs
 from tests.compatibility.previous_release import write_previous_release
 from tests.compatibility.programs import TIMEOUT
-from tests.support import write_init_inputs
+from tests.support import wait_until, write_init_inputs
 
 CONFIG = """
 name = "masked"
@@ -37,6 +37,12 @@ def test_sums_of_both_releases_survive_a_void(tmp_path, tmp_path_factory, monkey
                 node.stop()
             for node in cluster.mask_nodes:
                 node.start()
+
+        def count_release_alerts():
+            alerts = cluster.operator.get_status(TIMEOUT).alerts
+            return sum("of the mask service has release" in alert for alert in alerts)
+
+        wait_until(lambda: count_release_alerts() == len(cluster.mask_nodes), TIMEOUT)
 
         def commit_step(delta):
             """Only the workers' persisted copies can restore the updates."""

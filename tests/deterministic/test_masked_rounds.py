@@ -279,6 +279,18 @@ def test_sealed_round_waits_for_a_slow_member_for_one_duration(is_persisted, del
     run_without_history(scenario)
 
 
+def test_new_leader_waits_for_a_member_for_the_rest_of_the_duration():
+    async def scenario(simulation):
+        number, _ = await void_sealed_round(simulation, delay_seconds=50)
+        await asyncio.sleep(15)
+
+        simulation.injector.crash_node(simulation.cluster.find_leader(), 1)
+
+        assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
+
+    run_without_history(scenario)
+
+
 @pytest.mark.parametrize(("duration_seconds", "max_seconds"), [(20, 40), (600, 80)])
 def test_only_a_lower_duration_changes_the_wait_for_a_member(duration_seconds, max_seconds):
     async def scenario(simulation):
@@ -313,7 +325,6 @@ def test_member_is_not_awaited_if_a_revocation_holds_all_of_its_blocks(holds_all
     run_without_history(scenario)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the wait's start is not in etcd")
 def test_failover_does_not_restart_the_wait_for_a_member():
     wait_seconds = []
 

@@ -78,6 +78,28 @@ def test_operator_raises_the_capacity_after_the_alert():
     run_with_history(scenario)
 
 
+def test_upload_of_a_crashed_site_prevents_no_change():
+    async def scenario(simulation):
+        change = control.SettingsChange(values={"rounds.duration_seconds": 600})
+        number = await accept_all_sites(simulation)
+        await connect_operator(simulation).call(control.CHANGE_SETTINGS, change)
+        drop_requests(simulation, sites.STAGE_CHUNKS)
+        await asyncio.sleep(2 * sites.POLL_SECONDS)
+        await close_round(simulation, number)
+        await asyncio.sleep(3)
+        for site in simulation.workload.sites:
+            site.node.crash()
+        context = get_context(simulation)
+        await asyncio.sleep(context.federation.cluster.upload_stall_seconds + 1)
+        assert context.updates.uploads_by_site
+
+        await set_capacity(simulation, 2**22)
+
+        assert (await get_status(simulation)).weight_capacity == 2**22
+
+    run_without_history(scenario)
+
+
 @pytest.mark.parametrize("state", ["accepted", "voided", "uploading"])
 def test_pending_update_prevents_a_change(state):
     async def scenario(simulation):

@@ -146,7 +146,7 @@ DOMINATED = [100, 10, 10]
         (["refusal", "retry", "commit"], set()),
         (["refusal", "retry", "refusal", "retry", "commit"], set()),
         (["refusal", "commit"], {"P7"}),
-        (["refusal", "empty_round", "retry", "refusal"], {"P7"}),
+        (["refusal", "round_of_others", "retry", "refusal"], {"P7"}),
         (["refusal", "retry", "refusal", "commit"], {"P7"}),
         (["refusal", "hidden_commit", "retry", "outcome"], {"P7"}),
     ],
@@ -167,8 +167,8 @@ def test_envelope_refusal_precedes_the_acceptance_and_is_final_until_a_retry(kin
     for kind in kinds:
         if kind in events:
             server.record_event(events[kind])
-        elif kind == "empty_round":
-            server.commit_version([])
+        elif kind == "round_of_others":
+            server.commit_version(others)
             server.fetch_version(update.actor)
         else:
             server.commit_version([update, *others])
@@ -187,7 +187,8 @@ def test_envelope_refusal_precedes_the_acceptance_and_is_final_until_a_retry(kin
         pytest.param([[10], DOMINATED], 100, set(), id="first_hold_for_another_reason"),
         pytest.param([DOMINATED], 100, {"P7"}, id="one_hold"),
         pytest.param([DOMINATED] * 2, 80, {"P7"}, id="no_longer_dominant"),
-        pytest.param([DOMINATED, DOMINATED, []], 100, {"P7"}, id="not_in_the_last_round"),
+        pytest.param([DOMINATED, DOMINATED, []], 100, set(), id="empty_last_round"),
+        pytest.param([DOMINATED, DOMINATED, *[[]] * 13], 100, {"P7"}, id="holds_long_ago"),
         pytest.param([[500, 100, 10]] * 2, 500, {"P7"}, id="held_without_the_site_too"),
         pytest.param([[10, 100, 10]] * 2, 100, {"P7"}, id="another_site_dominates"),
         pytest.param([[100]] * 2, 100, {"P7"}, id="too_few_contributors"),

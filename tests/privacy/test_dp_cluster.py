@@ -24,6 +24,7 @@ from blockfed.cli.budget import show_budget
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.budget import MAX_JOB_COUNT, MERGE_CHARGES, Charge, Charges, Mechanism
 from blockfed.protocol.errors import RequestError, UpdateRefusedError
+from blockfed.site.privacy import budget
 from blockfed.site.privacy.budget import LEDGER_FILE_NAME, BudgetLedger, LedgerRecord
 from blockfed.site.privacy.budget_key import KEY_FILE_NAME, BudgetKey
 from blockfed.site.privacy.egress_log import read_log
@@ -428,6 +429,26 @@ def test_encrypted_charges_are_not_imported_with_another_key(cluster, directory)
         show_budget(directory, import_charges=True)
 
 
+def test_encrypted_charges_of_two_keys_are_imported_with_each(cluster, directory):
+    withhold_budget(directory)
+    key_path = directory / KEY_FILE_NAME
+    train_rounds(cluster, directory, 2, round_count=1)
+    old_key = key_path.read_bytes()
+    key_path.unlink()
+    budget._last_jobs.clear()  # as in a new process
+    train_rounds(cluster, directory, 2, round_count=1)
+    new_key = key_path.read_bytes()
+    reset_ledger(directory)
+
+    key_path.write_bytes(old_key)
+    with pytest.raises(PolicyError, match="with each key"):
+        show_budget(directory, import_charges=True)
+    key_path.write_bytes(new_key)
+    show_budget(directory, import_charges=True)
+
+    assert count_charged_steps(directory) == 4
+
+
 def import_encrypted_charges(directory):
     """Write the ledger of release 0.3.0 after `--import-charges`, and return the true charges."""
     assert create_trainer(create_model(), directory).take_step()
@@ -759,8 +780,8 @@ def test_stored_update_is_sent_only_within_the_current_budget(
     job = KILLED_JOB.replace("range(2)", f"range({PLANNED_STEP_COUNT - 1})")
     command = [sys.executable, "-c", job, directory, kill_point]
     assert subprocess.run(command, cwd=ROOT_DIRECTORY).returncode == -signal.SIGKILL
-    budget = BudgetLedger(directory).read_budget().model_dump() | changes
-    (directory / "policy.toml").write_text(tomli_w.dumps({"differential_privacy": budget}))
+    table = BudgetLedger(directory).read_budget().model_dump() | changes
+    (directory / "policy.toml").write_text(tomli_w.dumps({"differential_privacy": table}))
 
     with Client(directory) as client, contextlib.suppress(PolicyError):
         for submission in client.pending_submissions:

@@ -1,6 +1,7 @@
 """The step from a chunk's old values and its accumulator to its new values."""
 
 from collections.abc import Sequence
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -40,8 +41,30 @@ def advance_chunk(
 
     An empty `optimizer_state`, or another optimizer's, is the initial one.
     The step includes `residual` in every encoding, and only a ternary one leaves a new residual.
-    No argument is modified.
+    If only the ternary rounding or `residual` leaves the dtype's range, the step omits that,
+    because a hold keeps the residual, and would never end. No argument is modified.
     """
+    compute_step = partial(
+        _compute_step, config, chunk, old_values, optimizer_state, accumulator, total_weight
+    )
+    step = compute_step(step_encoding, residual)
+    if not step and (step_encoding or chunk.step_encoding) is Encoding.TERNARY:
+        step = compute_step(Encoding.FLOAT32, residual)
+    if not step and residual is not None:
+        step = compute_step(Encoding.FLOAT32, None)
+    return step
+
+
+def _compute_step(
+    config: BlockConfig,
+    chunk: Chunk,
+    old_values: Values,
+    optimizer_state: Sequence[Values],
+    accumulator: Values,
+    total_weight: float,
+    step_encoding: Encoding | None,
+    residual: Values | None,
+) -> ChunkStep | None:
     state: Sequence[Values] = ()
     if chunk.kind is TensorKind.BUFFER:
         result = add_quotients(None, accumulator, total_weight)._replace(squared_norm=0)

@@ -90,6 +90,15 @@ class BlockHealth(Record):
         return self.hold_reason is not None
 
 
+class WithheldSum(Record):
+    """The members of a block's last sum, which the mask service has withheld."""
+
+    hold_count: int  # in a row, apart from rounds with too few contributors
+    skipped_round_count: int = 0  # such rounds since
+    weights: dict[str, float]  # by site
+    buffer_only_sites: tuple[str, ...] = ()
+
+
 class Action(Record):
     """One entry of the audit log."""
 
@@ -116,6 +125,7 @@ class Ledger(Record):
     latest_samples: dict[Quantity, dict[str, dict[str, float]]] = {}  # of the other quantities
     # By block, then by site: the rounds with reports since the site's samples, if any.
     old_sample_round_counts: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
+    withheld_sums: Annotated[dict[str, WithheldSum], OMIT_IF_EMPTY] = {}  # from feature level 5
     # Unused. Releases 0.3.0 and 0.3.1 stored them.
     sample_bases: Annotated[dict[str, JsonValue], OMIT_IF_EMPTY] = {}
     norm_drifts: Annotated[dict[str, JsonValue], OMIT_IF_EMPTY] = {}

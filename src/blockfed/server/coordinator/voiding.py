@@ -6,6 +6,7 @@ refusal of an accepted update.
 """
 
 import logging
+import time
 from collections.abc import Collection, Mapping
 
 from blockfed.concurrency import get_monotonic_time
@@ -34,9 +35,11 @@ async def discard_accumulators(
     is_partial = any(context.groups)  # a group with a name implies feature level 4
     scope = f" in group {format_names(group_names)}" if is_partial else ""
     logger.warning("voiding round %d%s: %s", state_store.round.number, scope, cause)
+    has_time = state_store.round.is_sealed and state_store.state.feature_level >= 5
     void = BatchRecord(
         batch_id=context.issue_sequence_id(),
         discards_accumulators=True,
+        voided_at=time.time() if has_time else None,
         voided_groups=tuple(sorted(group_names)) if is_partial else (),
     )
     refusals = {(site, updates[site].update_id): r for site, r in refusals_by_site.items()}

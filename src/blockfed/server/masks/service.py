@@ -24,6 +24,7 @@ from blockfed.protocol.masks import (
 )
 from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.rpc import Empty, Frame, Peer, Router
+from blockfed.protocol.versioning import RELEASE
 from blockfed.security.revocation import check_revocation
 from blockfed.server.masks.rules import (
     Seal,
@@ -106,6 +107,7 @@ class MaskService:
             max_weight_share=self._rules.max_weight_share,
             weight_limits={name: site.weight_limit for name, site in sites.items()},
             weight_capacity=compute_weight_capacity(sites),
+            release=RELEASE,
         )
 
     async def _check_envelopes(self, peer: Peer, request: Envelopes) -> EnvelopeFaults:

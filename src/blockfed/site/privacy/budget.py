@@ -162,7 +162,8 @@ class BudgetLedger:
             if not self._is_within_budget(record.charges):
                 raise PolicyError(
                     f"the steps in {self._path} have epsilon={epsilon:.3f}, "
-                    f"above the policy's {budget.epsilon:g}; nothing was sent"
+                    f"above the policy's {budget.epsilon:g}; nothing was sent. Raise epsilon to "
+                    "send more"
                 )
             items = [*record.update_epsilons.items(), (update_id, epsilon)][-RECENT_UPDATE_COUNT:]
             self._write_file(record.replace(update_epsilons=dict(items)))
@@ -242,19 +243,25 @@ class BudgetLedger:
         """An invalid tag raises: after the loss of a key, ignoring its charge would overspend."""
         with hold_file_lock(self._lock_path):
             record, key = self.read_file(), BudgetKey(self.directory)
-            newer_jobs = {}
+            newer_jobs, error = {}, None
             for job_id, stored in charges.jobs.items():
                 if stored.step_count <= record.charges.get_step_count(job_id):
                     continue
                 charge = key.decrypt_charge(job_id, stored)
-                if is_encrypted(stored) and not key.is_authentic(job_id, charge):
-                    raise PolicyError(
+                is_authentic = key.is_authentic(job_id, charge)
+                # A later key replaces the tag of a charge, but not its encrypted mechanism.
+                if is_encrypted(stored) and not (
+                    is_authentic or key.has_created_job(job_id, charge.mechanism)
+                ):
+                    error = PolicyError(
                         f"the servers report {charge.step_count} steps of job {job_id} that "
-                        f"{key.path} cannot decrypt; the ledger is unchanged. If this site had "
-                        f"another key, restore it or the newest {self._path.name}; otherwise the "
+                        f"{key.path} cannot decrypt, so the ledger lacks them. If this site had "
+                        f"another key, restore the newest {self._path.name}, or run `blockfed site "
+                        f"budget {self.directory} --import-charges` with each key; otherwise the "
                         "charge is false, so report it to the operator"
                     )
-                if not (is_trusted or key.is_authentic(job_id, charge)):
+                    continue
+                if not (is_trusted or is_authentic):
                     raise PolicyError(
                         f"the servers report {charge.step_count} steps of job {job_id} that "
                         f"{key.path} did not sign; the ledger is unchanged. If this site had "
@@ -267,6 +274,8 @@ class BudgetLedger:
                 merged = record.charges.merge_charges(Charges(jobs=newer_jobs))
                 self._write_file(record.replace(charges=merged))
                 logger.warning("%s lacked charges that the cluster has; they are added", self._path)
+            if error:
+                raise error
 
     def _select_job(self, charges: Charges, mechanism: Mechanism) -> _Job:
         """The trainers of a process share a job, because the ledger has a limited size."""

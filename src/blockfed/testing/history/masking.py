@@ -1,12 +1,13 @@
 """What secure aggregation permits beyond plaintext rounds: other weights, and further holds."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from blockfed.testing.history.events import Disconnect, Fault, Resume, SealedLoss, Submit
 from blockfed.testing.history.index import History, UpdateKey
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE
 
+MAX_SKIPPED_ROUNDS = 12  # between two holds that refuse a site, and after them
 MIN_LOST_WORKER_COUNT = 2  # an owner and its backup
 
 
@@ -63,25 +64,53 @@ def may_withhold_sum(history: History, number: int, block: str, updates: Sequenc
 def may_exclude_update(history: History, number: int, block: str, update: Submit) -> bool:
     """Return whether the round after `number` may refuse `update`, so that `block` advances.
 
-    Version `number` must be a second hold in a row, and the site must dominate K other members of
-    it, none of which dominates the rest, both with its weight there and with that of `update`.
+    The block's last two rounds with K members, up to `number`, must be holds. The site must
+    dominate the K or more other members of the last that remain without any dominant one, both with
+    its weight there and with that of `update`.
     """
-    members, earlier_members = (_find_members(history, n, block) for n in (number, number - 1))
-    if number < 2 or any(
+    return any(
+        _dominates_holds(history, (earlier, last, number), block, update)
+        for last in _list_last_rounds(history, number, block)
+        for earlier in _list_last_rounds(history, last - 1, block)
+    )
+
+
+def _list_last_rounds(history: History, number: int, block: str) -> Iterator[int]:
+    """Yield `number`, and each earlier one that only rounds with too few members follow."""
+    for candidate in range(number, max(0, number - MAX_SKIPPED_ROUNDS - 1), -1):
+        yield candidate
+        if len(_find_members(history, candidate, block)) >= history.rules.get_min_contributors(
+            block
+        ):
+            return
+
+
+def _dominates_holds(
+    history: History, numbers: tuple[int, int, int], block: str, update: Submit
+) -> bool:
+    earlier_number, number, latest_number = numbers
+    members, earlier_members = (_find_members(history, n, block) for n in (number, earlier_number))
+    if any(
         block in history.outcomes[key].counted_blocks and block not in member.buffer_only_blocks
         for key, member in (members | earlier_members).items()
     ):
         return False
     weights = {key.site: _list_weights(history, number, block, u) for key, u in members.items()}
-    old_weights = weights.pop(update.actor, [0])
-    weight = min(max(old_weights), max(_list_weights(history, number + 1, block, update)))
-    max_total = sum(map(max, weights.values()))
+    old_weights = weights.pop(update.actor, [math.inf])
+    weight = min(max(old_weights), max(_list_weights(history, latest_number + 1, block, update)))
+    others, min_count = sorted(weights.values(), key=max), history.rules.get_min_contributors(block)
+
+    def is_dominant(value: float, totals: Iterable[float]) -> bool:
+        return value > MAX_WEIGHT_SHARE * (value + sum(totals))
+
+    while len(others) > min_count and is_dominant(max(others[-1]), map(min, others[:-1])):
+        others.pop()
     if history.is_complete and (  # else a member may have no outcome
-        len(weights) < history.rules.get_min_contributors(block)
-        or any(min(w) > MAX_WEIGHT_SHARE * (min(w) + max_total - max(w)) for w in weights.values())
+        len(others) < min_count
+        or any(is_dominant(min(w), (max(x) for x in others if x is not w)) for w in others)
     ):
         return False
-    return weight > MAX_WEIGHT_SHARE * (weight + sum(map(min, weights.values())))
+    return is_dominant(weight, map(min, others))
 
 
 def _find_members(history: History, number: int, block: str) -> dict[UpdateKey, Submit]:

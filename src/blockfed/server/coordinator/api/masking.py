@@ -1,5 +1,6 @@
 """The handlers that tell a site how to weight and scale a masked update, and change the scales."""
 
+from blockfed.concurrency import get_monotonic_time
 from blockfed.model.schema import format_names
 from blockfed.protocol.control import CapacityChange
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -9,6 +10,7 @@ from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.masking.masked_round import MaskedAggregation
 from blockfed.server.coordinator.records import CAPACITY_COMMAND
 from blockfed.server.coordinator.state.audit import build_action
+from blockfed.server.coordinator.workers.admission import find_expired_uploads
 
 
 async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -> MaskingParameters:
@@ -59,6 +61,7 @@ async def set_weight_capacity(context: LeaderContext, peer: Peer, request: Capac
             return
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
+    _remove_stalled_uploads(context)
     action = build_action(peer, CAPACITY_COMMAND, weight_capacity=capacity)
     await state_store.change_weight_capacity(capacity, check_change, action)
     return Empty()
@@ -68,6 +71,16 @@ def _get_aggregation(context: LeaderContext) -> MaskedAggregation:
     if not isinstance(context.aggregation, MaskedAggregation):
         raise RequestError(ErrorCode.NOT_FOUND, "the federation has no secure aggregation")
     return context.aggregation
+
+
+def _remove_stalled_uploads(context: LeaderContext) -> None:
+    """They are not accepted, and `round close` does not end that of a site that has crashed."""
+    uploads = list(context.updates.uploads_by_site.values())
+    stall_seconds = context.federation.cluster.upload_stall_seconds
+    stalled_uploads = find_expired_uploads(uploads, get_monotonic_time(), stall_seconds, 0)
+    for upload in stalled_uploads:
+        context.updates.remove_upload(upload)
+    context.publish_changes(upload.site for upload in stalled_uploads)
 
 
 def _list_pending_sites(context: LeaderContext) -> set[str]:

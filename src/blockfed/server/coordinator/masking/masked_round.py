@@ -46,7 +46,7 @@ from blockfed.server.coordinator.rules.acceptances import Acceptance
 from blockfed.server.coordinator.rules.aggregation import Aggregation
 from blockfed.server.coordinator.rules.dominant_sites import (
     describe_withholding,
-    list_withheld_blocks,
+    find_withheld_sums,
 )
 from blockfed.server.coordinator.rules.envelopes import compute_scales
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
@@ -189,7 +189,7 @@ async def _find_withholding_sites(
 ) -> dict[str, str]:
     """Return the faults by site. An accepted update has none, even after a void."""
     state_store, open_round = context.state_store, context.state_store.round
-    if not list_withheld_blocks(open_round.parent.ledger):
+    if not find_withheld_sums(open_round.parent.ledger):
         return {}
     limits, settings = await masks.fetch_limits(), state_store.state.settings
     voided_sites = {acceptance.update.site for acceptance in state_store.list_pending_acceptances()}

@@ -16,6 +16,7 @@ from blockfed.protocol.sites import Routing
 from blockfed.protocol.workers import FinalizeReply
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.rules.dominant_sites import record_withheld_sums
 from blockfed.server.coordinator.rules.optimizer_resets import (
     clear_optimizer_state,
     list_reset_blocks,
@@ -183,6 +184,8 @@ async def _build_record(
             if health.hold_reason is HoldReason.OUTLIER
         }
         ledger = ledger.replace(blocks=ledger.blocks | held_blocks)
+    if context.state_store.state.feature_level >= 5:
+        ledger = record_withheld_sums(previous.ledger, ledger)
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(
         parent,

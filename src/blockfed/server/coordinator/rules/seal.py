@@ -10,6 +10,7 @@ from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from typing import Self
 
+from blockfed.model.codec import Encoding
 from blockfed.model.config import Settings
 from blockfed.model.ledger import HoldReason, Ledger
 from blockfed.model.manifest import BlockEntry, StoredChunk
@@ -84,6 +85,15 @@ class RoundSnapshot:
             name: math.sqrt(squared_norms[name])
             for name in self.buffer_weights
             if name not in failures
+        }
+        # A block of only constants has no masked weight, so it is not in `buffer_weights`.
+        step_norms |= {
+            name: 0
+            for name, block in layout.blocks.items()
+            if not (block.trainable_chunks or self.settings.frozen.get(name))
+            and self.round.contributor_counts[name]
+            >= self.settings.get_min_contributors(block.config)
+            and any(update.encoding is Encoding.MASKED for update in self.round.updates.values())
         }
         entries = self.old_entries
         for name in step_norms:

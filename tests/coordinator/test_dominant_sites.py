@@ -1,0 +1,104 @@
+"""With masking, no site holds a block for good if the others would advance it."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from blockfed.model.config import Settings
+from blockfed.model.ledger import BlockHealth, HoldReason, Ledger
+from blockfed.model.schema import TensorKind
+from blockfed.server.coordinator.rules import dominant_sites
+from tests.coordinator.test_guard import BLOCK, LAYOUT, create_update
+
+LIMITS = SimpleNamespace(min_contributors=3, max_weight_share=0.8)
+WITHHELD, TOO_FEW = HoldReason.MASK_SUM_WITHHELD, HoldReason.TOO_FEW_CONTRIBUTORS
+
+
+def create_header(site, weight, min_contributors=3, is_buffer_only=False):
+    kinds = [TensorKind.PARAMETER, TensorKind.BUFFER][is_buffer_only:]
+    sections = [SimpleNamespace(block=BLOCK.name, kind=kind, weight=weight) for kind in kinds]
+    return SimpleNamespace(site=site, min_contributors=min_contributors, sections=sections)
+
+
+def create_headers(*weights, prefix="site"):
+    return [create_header(f"{prefix}-{index}", weight) for index, weight in enumerate(weights)]
+
+
+def find_hold_reason(headers):
+    """Apply the mask service's rules to each section."""
+    if len(headers) < 3:
+        return TOO_FEW
+    for members in (headers, [header for header in headers if len(header.sections) == 2]):
+        weights = [header.sections[0].weight for header in members]
+        if max(weights) > 0.8 * sum(weights):
+            return WITHHELD
+        if len(members) < max(header.min_contributors for header in members):
+            return WITHHELD
+    return None
+
+
+def run_rounds(rounds):
+    """Return each round's hold reason and refused sites."""
+    parent, results = Ledger(), []
+    for headers in rounds:
+        open_round = SimpleNamespace(layout=LAYOUT, parent=SimpleNamespace(ledger=parent))
+        members = [
+            header
+            for header in headers
+            if not dominant_sites.describe_withholding(open_round, Settings(), LIMITS, header)
+        ]
+        updates = [
+            create_update(header.site, header.sections[0].weight).replace(
+                buffer_only_blocks=(BLOCK.name,) * (2 - len(header.sections))
+            )
+            for header in members
+        ]
+        health = BlockHealth(hold_reason=find_hold_reason(members))
+        ledger = Ledger(updates=updates, blocks={BLOCK.name: health})
+        parent = dominant_sites.record_withheld_sums(parent, ledger)
+        results.append((health.hold_reason, [x.site for x in headers if x not in members]))
+    return results
+
+
+@pytest.mark.parametrize(
+    ("others", "round_count"),
+    [
+        pytest.param([create_header("a", 1000)], 3, id="dominant"),
+        pytest.param([create_header("a", 1000), create_header("b", 10**5)], 3, id="two_levels"),
+        pytest.param([create_header("a", 1000), create_header("b", 500, 3, True)], 3, id="buffers"),
+        pytest.param([create_header("a", 50, 5), create_header("b", 50, 6)], 4, id="two_policies"),
+        pytest.param([create_header("a", 1000), create_header("b", 200, 9)], 4, id="both_causes"),
+    ],
+)
+@pytest.mark.parametrize("empty_round_count", [0, 1, 12])
+def test_block_advances(others, round_count, empty_round_count):
+    period = [create_headers(50, 50, 50) + others] + [[]] * empty_round_count
+
+    results = run_rounds(period * round_count)[:: len(period)]
+
+    assert [reason for reason, _ in results] == [WITHHELD] * (round_count - 1) + [None]
+    assert not any(site.startswith("site") for _, sites in results for site in sites)
+
+
+def test_site_that_joins_during_the_holds_does_not_continue_them():
+    headers = create_headers(50, 50, 50, 1000)
+
+    results = run_rounds([headers, headers, [*headers, create_header("new", 1000)]])
+
+    assert results[-1] == (None, ["site-3", "new"])
+
+
+def test_hold_for_another_reason_does_not_count():
+    headers = create_headers(1000, 50, 50, 50, 500)
+
+    assert run_rounds([[], headers[:4], headers]) == [(TOO_FEW, []), (WITHHELD, []), (None, [])]
+
+
+def test_no_site_is_refused_if_the_others_would_not_advance_the_block():
+    assert run_rounds([create_headers(1000, 100, 100)] * 3)[-1] == (WITHHELD, [])
+
+
+def test_members_that_have_left_get_no_site_refused_for_good():
+    rounds = [create_headers(50, 50, 50, 1000)] * 2 + [create_headers(*[900] * 3, prefix="x")] * 14
+
+    assert run_rounds(rounds)[-1] == (None, [])
