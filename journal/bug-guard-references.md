@@ -20,10 +20,12 @@ A site that was large only in a rare block held that block's first round. A refu
 | `norm_histories 20000 300` | Honest updates refused | Versions with a fault | Of a minority |
 |---|---|---|---|
 | Before | 1,078 | 480 | 81 |
-| **Now** | 1,051 | 536 | 79 |
+| **Now** | 1,077 | 537 | 80 |
+| With refused faults among the newest samples | 1,051 | 536 | 79 |
 | The newest samples alone | 930 | 663 | 91 |
 
-**What failed.** Raising the reference after any growth admitted a 1,000-fold fault. The first count rule ignored `max_count_ratio`, so `inf` did not turn it off.
+**What failed.** Raising the reference after any growth admitted a 1,000-fold fault. The first count rule ignored `max_count_ratio`, so `inf` did not turn it off,
+and it limited counts below 2,000, which the simulation reported. A refused fault among the newest samples restored the old median, so its repetition held the block.
 
 **Cost.** A lasting fault of all the newest sites looks like a restart, and passes after 1 round instead of 25. An honest site with over 90% of a block's examples, and no more
 steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.

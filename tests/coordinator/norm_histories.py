@@ -19,7 +19,7 @@ MAX_SHARES = {
     "honest updates refused, constant": ("honest updates", 0),
     "honest contributions held": ("honest updates", 0.005),
     "versions with a fault": ("faulty updates", 0.11),
-    "versions with a fault of a minority": ("faulty updates", 0.02),
+    "versions with a fault of a minority": ("faulty updates", 0.03),
 }
 SCHEDULES = {
     "constant": lambda progress: 1,

@@ -491,3 +491,9 @@ def test_inflated_count_without_steps_gets_nine_tenths_of_the_weight():
     updates = [*create_updates(3), create_update("inflated", 250_000)]
 
     assert run_two_rounds(updates)[1]["inflated"] <= 9 * 3000
+
+
+def test_count_of_up_to_2000_is_never_limited():
+    updates = [*create_updates(3, count=10, step_count=5), create_update("a", 2000, step_count=5)]
+
+    assert run_two_rounds(updates) == ({}, {})

@@ -3,7 +3,7 @@ from unittest import mock
 
 import pytest
 
-from blockfed.model.ledger import Action, BlockHealth, HoldReason, Ledger, Quantity
+from blockfed.model.ledger import Action, BlockHealth, HoldReason, Ledger, Quantity, WithheldSum
 from blockfed.model.manifest import BlockEntry, StoredChunk
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import Snapshot
@@ -36,6 +36,7 @@ def test_restored_version_keeps_the_cumulative_fields_of_the_ledger():
         "latest_norms": samples,
         "latest_samples": {Quantity.EXAMPLE_COUNT: samples},
         "old_sample_round_counts": counts,
+        "withheld_sums": {"trunk": WithheldSum(hold_count=1, weights={"site": 1})},
     }
     holds = {"trunk": BlockHealth(hold_reason=HoldReason.TOO_FEW_EXAMPLES, consecutive_holds=4)}
     parent_ledger = Ledger(blocks=holds | {"head": BlockHealth()}, **cumulative_fields)

@@ -37,7 +37,10 @@ def correct_median_norm(
     samples = sorted((ages.get(site, 0), norm) for site, norm in norms.items() if norm > 0)
     max_age = samples[:MIN_SAMPLE_COUNT][-1][0]
     newest = [norm for age, norm in samples if age <= max_age]
-    return min(newest) if min(newest) > max_ratio * median else min(median, max(newest))
+    if min(newest) > max_ratio * median:
+        return min(newest)
+    limit = max_ratio * sorted(newest)[(len(newest) - 1) // 2]  # a refused fault is a sample too
+    return min(median, max(norm for norm in newest if norm <= max(limit, min(newest))))
 
 
 def compute_count_median(counts: Collection[float], max_ratio: float) -> float:
@@ -106,6 +109,7 @@ class CountLimit:
         if max(counts) > limit:  # a single large site does not raise its own limit
             self._other_total -= limit
         self._total_without_largest = sum(min(count, limit) for count in sorted(counts)[:-1])
+        self._min_limit = max_ratio * MIN_MEDIAN_COUNT
         self._ratio = MAX_TOTAL_RATIO * max(1, max_ratio / DEFAULT_COUNT_RATIO)
 
     def compute_limit(self, expected_count: float | None = None) -> float:
@@ -114,5 +118,6 @@ class CountLimit:
         `expected_count` is the site's step count times the sites' median examples per step.
         """
         if expected_count:
-            return self._ratio * max(self._total_without_largest, expected_count)
+            limit = self._ratio * max(self._total_without_largest, expected_count)
+            return max(limit, self._min_limit)
         return max(self.ordinary_limit, MAX_TOTAL_RATIO * self._other_total)

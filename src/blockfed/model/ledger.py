@@ -152,6 +152,7 @@ class Ledger(Record):
             latest_norms=self.latest_norms,
             latest_samples=self.latest_samples,
             old_sample_round_counts=self.old_sample_round_counts,
+            withheld_sums=self.withheld_sums,
         )
 
     @cached_property
