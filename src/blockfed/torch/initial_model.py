@@ -25,7 +25,7 @@ from blockfed.model.schema import (
     build_schema,
     validate_overlaps,
 )
-from blockfed.model.statistics import find_possible_statistics, get_buffer_key
+from blockfed.model.statistics import find_possible_statistics, find_spectral_norms, get_buffer_key
 from blockfed.site.updates.tensor_names import normalize_name
 from blockfed.storage.files import write_file_durably
 from blockfed.storage.overlaps import find_overlaps
@@ -126,7 +126,9 @@ def _classify_tensors(tensors: Mapping[str, torch.Tensor]) -> tuple[list[str], l
 
 def _build_kind_metadata(tensors: Mapping[str, torch.Tensor]) -> dict[str, str]:
     """Return what the module knows of kinds, and `blockfed init` cannot infer from the names."""
-    names = [x for x in find_possible_statistics(tensors) if isinstance(tensors[x], nn.Parameter)]
+    layers = find_spectral_norms({name: tensor.shape for name, tensor in tensors.items()})
+    candidates = find_possible_statistics(tensors).union(*(layer[:2] for layer in layers))
+    names = [name for name in candidates if isinstance(tensors[name], nn.Parameter)]
     values = dict.fromkeys(names, "false") | dict.fromkeys(_classify_tensors(tensors)[0], "true")
     return {get_buffer_key(name): value for name, value in values.items()}
 
