@@ -14,7 +14,7 @@ Three related faults of voided updates:
 | Symptom | Fix |
 |---|---|
 | A revoked key's voided update counted after its site joined again | Its refusal is stored before the registry changes or the acceptance expires. Storing it only at the revocation would miss a void that follows. |
-| A finish waited for an update that its site had dropped | It skips withdrawn ones. A new leader learns of the withdrawal only from the site's next request. |
+| A finish waited for an update that its site had dropped | It skips withdrawn ones. That alone left the round's extension of up to 120 s, which now ends with the refusal of the site's next update. A new leader learns of the withdrawal only from the site's next request. |
 | At feature level 3, a second void overwrote a site's first acceptance | Further ones have a key prefix that 0.3.1 does not read |
 
 **Cost.** One more request for each command, and one more concurrent read at a term's start. An operator of 0.4.0 still repeats its command.

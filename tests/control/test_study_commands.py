@@ -6,7 +6,7 @@ import pytest
 
 from blockfed import Client, RequestError, UpdateRefusedError
 from blockfed.operator.operator import Operator
-from tests.control.harness import create_cluster, run_command
+from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import run_blockfed, wait_until
 
 
@@ -17,16 +17,20 @@ def cluster(tmp_path):
         yield cluster
 
 
-@pytest.fixture
-def offline_site(cluster):
-    directory = cluster.enroll_site("offline")
+def void_update(cluster, directory, example_counts):
     with Client(directory) as client:
         base = client.fetch_version(timeout=60)
-        client.submit_update(base, {"trunk": base.tensors["trunk"] + 1}, {"trunk": 1}, timeout=60)
+        tensors = {name: values + 1 for name, values in base.tensors.items()}
+        client.submit_update(base, tensors, example_counts, timeout=60)
         client.close(persist=False)
     cluster.workers[0].kill()
     cluster.workers[0].start()
     wait_until(lambda: not cluster.operator.get_status().update_counts["accepted"], 60)
+
+
+@pytest.fixture
+def offline_site(cluster):
+    void_update(cluster, directory := cluster.enroll_site("offline"), {"trunk": 1})
     return directory
 
 
@@ -66,3 +70,18 @@ def test_voided_update_of_a_revoked_site_does_not_count_after_it_joins_again(
 
     with Client(offline_site) as client, pytest.raises(UpdateRefusedError, match="site_revoked"):
         client.pending_submissions[0].wait_until_accepted(60)
+
+
+def test_finish_does_not_wait_for_a_dropped_update(cluster):
+    cluster.operator.change_settings({"rounds.min_contributors": 1})
+    directory, counts = cluster.enroll_site("a", ["xray"]), {"trunk": 1, "encoder.xray": 1}
+    submit_increment(directory, counts)
+    cluster.close_round()
+    void_update(cluster, directory, counts)
+    (directory / "policy.toml").write_text('allowed_blocks = ["trunk"]\n')
+    with Client(directory) as client:
+        base = client.fetch_version(timeout=60)
+        with pytest.raises(UpdateRefusedError, match="norm_outlier"):
+            client.submit_update(base, {"trunk": base.tensors["trunk"] + 1e6}, {"trunk": 1})
+
+    assert cluster.operator.finish_study(30) == 2

@@ -44,6 +44,8 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
             await context.site_signals[site.name].wait(ADMISSION_TIMEOUT_SECONDS)
             site = await context.get_enrolled_site(peer)
             continue
+        if status.state is UpdateState.REFUSED:
+            _stop_awaiting_site(context, site.name)
         if status.state not in request.wait_while or remaining_seconds <= 0:
             return status
         if context.leadership.is_lost:
@@ -52,6 +54,18 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
             request = request.replace(completion=None)
         await context.site_signals[site.name].wait(remaining_seconds)
         site = await context.get_enrolled_site(peer)
+
+
+def _stop_awaiting_site(context: LeaderContext, site: str) -> None:
+    """End the round's extension for a site that has withdrawn each of its voided updates."""
+    store = context.state_store
+    if (
+        any(update.site == site and update.is_withdrawn for update in store.updates.voided)
+        and not store.round.is_sealed
+        and site not in store.list_awaited_sites()
+    ):
+        context.schedule.restrict_extension(store.sites.keys() - {site})
+        context.scheduler_signal.notify()
 
 
 async def _wait_for_replacement(
