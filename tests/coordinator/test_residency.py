@@ -49,3 +49,13 @@ def test_refusal_needs_a_certain_conflict(used_regions, have_sums_crossed, expec
     refusal = check_residency(context, "eu-only", DECLARATION, "eu")
 
     assert (refusal and refusal.reason) == expected_reason
+
+
+def test_pending_upload_causes_no_refusal():
+    context = create_context()
+    context.state_store.round.may_defer_uploads = False
+    LeaderContext.record_site_group(context, "unrestricted", context.groups["asia"])
+    upload = mock.Mock(group_name="us", allowed_regions=("us",), declaration=DECLARATION)
+    context.updates = mock.Mock(members={}, uploads_by_site={"us-only": upload})
+
+    assert check_residency(context, "eu-only", DECLARATION, "eu") is None
