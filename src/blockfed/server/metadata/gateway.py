@@ -9,6 +9,7 @@ from typing import TypeVar
 import aiohttp
 from pydantic import ValidationError
 
+from blockfed.server.metadata.cpu_wait import scale_timeout
 from blockfed.server.metadata.messages import (
     AlarmsReply,
     ErrorReply,
@@ -124,7 +125,7 @@ class EtcdGateway:
         reply_type: type[Reply],
         timeout: float = REQUEST_TIMEOUT_SECONDS,
     ) -> Reply:
-        url = f"{self.url}/v3/{path}"
+        url, timeout = f"{self.url}/v3/{path}", scale_timeout(timeout)
         try:
             async with self._session.post(
                 url,
@@ -137,7 +138,7 @@ class EtcdGateway:
                 return reply_type.model_validate_json(body)
             message = ErrorReply.model_validate_json(body).message
         except TimeoutError as error:
-            raise StoreUnavailableError(f"{url}: no reply within {timeout} s") from error
+            raise StoreUnavailableError(f"{url}: no reply within {timeout:.1f} s") from error
         except (aiohttp.ClientError, OSError) as error:
             raise StoreUnavailableError(f"{url}: {type(error).__name__}: {error}") from error
         except ValidationError as error:

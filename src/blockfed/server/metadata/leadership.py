@@ -22,6 +22,7 @@ from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.errors import BlockfedError
 from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.server.metadata.cpu_wait import scale_timeout
 from blockfed.server.metadata.messages import find_size_fault
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
 from blockfed.server.metadata.threaded_store import ThreadedStore, run_on_loop
@@ -165,13 +166,15 @@ class Leadership:
         new_record = self._record.replace(sequence=self._started_sequence)
         old_value, new_value = self._record.encode(), new_record.encode()
         transaction = _add_fence(transaction, self._record, new_record)
-        deadline = get_monotonic_time() + 2 * self._timeout
+        started_at = get_monotonic_time()
         while True:
             try:
                 result = await self._store.transact(transaction)
                 break
             except StoreUnavailableError as error:
-                if get_monotonic_time() >= deadline:
+                if get_monotonic_time() >= started_at + _scale_for_store(
+                    self._store, 2 * self._timeout
+                ):
                     raise LeadershipLostError(f"no quorum: {error}") from error
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
         if result.succeeded or result.actual[LEADER_KEY] == new_value:
@@ -187,6 +190,11 @@ def _create_thread_clock() -> Callable[[], float]:
     if not hasattr(time, "pthread_getcpuclockid"):
         return time.monotonic
     return partial(time.clock_gettime, time.pthread_getcpuclockid(threading.get_ident()))
+
+
+def _scale_for_store(store: MetadataStore, seconds: float) -> float:
+    """Only a real store shares this machine's cores."""
+    return scale_timeout(seconds) if isinstance(store, ThreadedStore) else seconds
 
 
 def _add_fence(transaction: Transaction, old: LeaderRecord, new: LeaderRecord) -> Transaction:
@@ -249,6 +257,7 @@ class Election:
         has_read_failed = False
         while True:
             timeout = usual_timeout * (2 if get_monotonic_time() < deferring_until else 1)
+            timeout = _scale_for_store(self._store, timeout)
             try:
                 value = await self._store.get(LEADER_KEY)
                 if has_read_failed and observed_value:

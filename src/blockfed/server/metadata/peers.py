@@ -14,6 +14,7 @@ from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.server.metadata.binary import EtcdVersion, parse_version
+from blockfed.server.metadata.cpu_wait import scale_timeout
 from blockfed.server.metadata.evidence import DiskEvidence
 from blockfed.server.metadata.gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway
 from blockfed.server.metadata.identity import DiskIdentity, IdentityFile
@@ -176,7 +177,7 @@ class PeerGroup:
         address, identity = self._addresses[name], self._get_identity_file().identity
         try:
             reply = await self._network.call(
-                address, EXCHANGE_IDENTITY, identity, EXCHANGE_TIMEOUT_SECONDS
+                address, EXCHANGE_IDENTITY, identity, scale_timeout(EXCHANGE_TIMEOUT_SECONDS)
             )
         except RequestError as error:
             if self._error_codes.get(name) != error.code:
