@@ -29,8 +29,8 @@ def add_recovery_routes(
         return Empty()
 
     async def accept_loss(peer: Peer, request: LossAcceptance) -> RecoveryStatus:
+        coordinator.accept_loss(peer, request.highest_number)  # may refuse the number
         witnesses.disk_evidence.accept_outdated_disk()
-        coordinator.accept_loss(peer, request.highest_number)
         context = None if coordinator.find_loss() else coordinator.context
         return RecoveryStatus(
             latest_number=context.state_store.state.latest.number if context else None
