@@ -76,6 +76,7 @@ MAX_DIGESTS_PER_READ = 4096
 ALTERNATE_COUNT = 3
 CHUNKS_PER_ALTERNATE = 4  # about this many consecutive chunks of an owner have the same alternates
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
+FIND_UPDATE_FEATURE_LEVEL = 5
 MAX_POLL_SECONDS = 120  # that a site may ask for instead
 
 Label = Annotated[str, StringConstraints(min_length=1, max_length=MAX_LABEL_LENGTH)]
@@ -306,6 +307,18 @@ class UpdateStatus(RoutingReply):
         return UpdateState.WAITING if is_unknown_code(state, _UPDATE_STATES, info) else state
 
 
+class UpdateLookup(Record):
+    """Asks which of the site's updates from a base counts. It changes no state, and has no ID."""
+
+    base_number: Count
+    waits_for_commit: bool = False  # if an update from that base is accepted
+
+
+class CountedUpdate(Record):
+    update_id: str | None = None  # None: no update from that base is committed or in the open round
+    outcome: Outcome | None = None  # if committed
+
+
 class ChunkIndexes(Record):
     chunk_indexes: tuple[int, ...]
 
@@ -367,6 +380,7 @@ GET_VERSION = Call("/v1/version", _READERS, VersionRequest, VersionOffer)
 GET_MASKING_PARAMETERS = Call("/v1/masking", _SITES, Empty, MaskingParameters)
 GET_VERSION_NAMES = Call("/v1/version/names", _READERS, Empty, VersionNames)
 SUBMIT_UPDATE = Call("/v1/update", _SITES, SubmitRequest, UpdateStatus)
+FIND_UPDATE = Call("/v1/update/find", _SITES, UpdateLookup, CountedUpdate)
 # Served by workers.
 STAGE_CHUNKS = Upload("/v1/staging/put", _SITES, Grant, Empty)
 LIST_STAGED_CHUNKS = Call("/v1/staging/list", _SITES, Grant, ChunkIndexes)

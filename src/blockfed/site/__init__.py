@@ -11,8 +11,8 @@ docs/storage.md lists the files of a site's directory that need a backup. These 
 - `progress*`, `unsubmitted*`: Training that the last job left. If lost: it is lost.
 - `outbox/`; from 0.3.1, `fallback-outbox/`: Updates without a final outcome. If lost: they may not
   count, and the next update may wait until they are stale.
-- `dropped-updates`, `refused-updates`, `masked-updates.json`: Recent updates' IDs. If lost: an
-  update may wait, be offered again, or be refused as a duplicate.
+- `dropped-updates`, `refused-updates`, `masked-updates.json`, `update-contents.json`: Recent
+  updates' IDs. If lost: an update may wait, be offered again, or be refused as a duplicate.
 - `upload-seconds`: The last upload's duration. If lost: the next update may count a round later.
 - `highest-version.json`, `attestation.json`: The highest version seen, and its proof. If lost: a
   fork or an old disk goes undetected once.

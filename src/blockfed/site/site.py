@@ -40,6 +40,7 @@ from blockfed.site.rounds import PauseLog
 from blockfed.site.submission.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
 from blockfed.site.submission.egress import EgressGuard
+from blockfed.site.submission.equivalent_updates import record_content
 from blockfed.site.submission.missing_base import create_base_error, list_sent_blocks
 from blockfed.site.submission.outbox import Outbox, OutboxEntry
 from blockfed.site.submission.update_builder import UpdateBuilder
@@ -260,6 +261,7 @@ class Site:
             self._script_digest,
         )
         masking = await run_until_cancelled(self._prepare_privacy(profile), is_cancelled)
+        await self._delivery.wait_for_withdrawals()
         if masking:
             await run_until_cancelled(self._delivery.wait_for_fallbacks(), is_cancelled)
 
@@ -284,6 +286,8 @@ class Site:
             try:
                 await self._delivery.resume_updates(below_base=base.number)
                 update_id = entry.declaration.update_id
+                content_digest = builder.compute_content_digest(entry)
+                await asyncio.to_thread(record_content, self._directory, update_id, content_digest)
                 if self._ledger:
                     await asyncio.to_thread(self._ledger.record_update, update_id)
                 if masking:  # the log has to name the stored mask, which a retry's draft lacks

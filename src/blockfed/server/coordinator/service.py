@@ -128,6 +128,7 @@ class Coordinator:
         self.add_route(router, sites.GET_MASKING_PARAMETERS, api.masking.get_masking_parameters)
         self.add_route(router, control.SET_WEIGHT_CAPACITY, api.masking.set_weight_capacity)
         self.add_route(router, sites.SUBMIT_UPDATE, _submit_update)
+        self.add_route(router, sites.FIND_UPDATE, api.updates.find_update)
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)

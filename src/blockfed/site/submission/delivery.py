@@ -20,13 +20,17 @@ from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import (
+    FIND_UPDATE,
+    FIND_UPDATE_FEATURE_LEVEL,
     POLL_SECONDS,
     SUBMIT_UPDATE,
+    CountedUpdate,
     Declaration,
     Outcome,
     Refusal,
     SubmitRequest,
     Telemetry,
+    UpdateLookup,
     UploadPlan,
 )
 from blockfed.site.duty_cycle import DutyCycleMeter
@@ -36,9 +40,10 @@ from blockfed.site.privacy.masked_update_ids import (
     release_update_id,
     replace_update_id,
 )
-from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError
+from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError, WithdrawnUpdateError
 from blockfed.site.privacy.residency import check_server_regions
 from blockfed.site.submission.egress import EgressGuard
+from blockfed.site.submission.equivalent_updates import find_equivalent_ids
 from blockfed.site.submission.outbox import (
     CorruptOutboxError,
     Outbox,
@@ -56,6 +61,7 @@ from blockfed.site.updates.precision import PrecisionSelector, RateSample
 from blockfed.transport.leader import Backoff, LeaderClient
 
 RESEND_TIMEOUT_SECONDS = 5
+WITHDRAWAL_LOOKUP_TIMEOUT_SECONDS = 5
 MAX_RETRY_SECONDS = 2
 MISSING_FALLBACK_FAULT = Refusal(
     reason=RefusalReason.INVALID_ENVELOPE,
@@ -72,6 +78,7 @@ class PendingUpdate:
         self.entry = entry
         self.declaration = entry.declaration
         self.is_resumed = is_resumed  # an earlier process submitted it
+        self.is_withdrawn = False  # it only asks whether it has already counted
         self.size_ratios: tuple[float, ...] = ()  # of each more exact allowed encoding to its own
         self.sender: UpdateSender | None = None
         self.wait_cause: str | None = None  # why it has no sender
@@ -146,6 +153,11 @@ class UpdateDelivery:
                 with contextlib.suppress(BlockfedError, OSError):  # those concern only that update
                     await update.wait_until_accepted()
 
+    async def wait_for_withdrawals(self) -> None:
+        """A retry may have the ID of a withdrawn update, and must not share its error."""
+        if tasks := [u.task for u in self.pending_updates.values() if u.is_withdrawn]:
+            await asyncio.wait(tasks)
+
     def list_updates_to_persist(self) -> list[PendingUpdate]:
         updates = sorted(self.pending_updates.copy().values(), key=_get_base_number)
         return [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
@@ -187,7 +199,7 @@ class UpdateDelivery:
             await asyncio.wait([update.task])
             return True
 
-        if update.task.done():
+        if update.task.done() or update.is_withdrawn:
             return True
         accepted, authorize = update.accepted_or_done, partial(self._authorize_update, update)
         persister = UpdatePersister(self._leader, authorize, update.entry, accepted)
@@ -197,7 +209,7 @@ class UpdateDelivery:
             if update.sender and self._leader.poll_seconds > POLL_SECONDS:
                 await stack.enter_async_context(update.sender.suspend_polls())
             if not await run_until_first(wait_until_final(), persister.persist_update()):
-                return update.task.done()
+                return update.task.done() or update.is_withdrawn
         with contextlib.suppress(TimeoutError):  # a replay could miss a round that closes now
             await asyncio.wait_for(accepted.wait(), RESEND_TIMEOUT_SECONDS)
         return update.declaration.update_id == update_id or await self._persist_update(update)
@@ -236,11 +248,13 @@ class UpdateDelivery:
         if storing and update.declaration.envelope:  # a sealed round takes no second mask
             update.entry = await asyncio.shield(storing)
         await self._wait_for_lower_bases(update)
+        send = partial(self._retry_update, update, on_progress, wait_until_stored, duty_cycle)
         try:
-            outcome = await self._retry_update(update, on_progress, wait_until_stored, duty_cycle)
+            outcome = await self._send_unless_counted(update, send)
         except SchemaChangeError:
             raise
         except (UpdateRefusedError, CorruptOutboxError, PolicyError) as error:
+            update.is_withdrawn = isinstance(error, WithdrawnUpdateError)
             await wait_until_stored()
             update_id = update.declaration.update_id
             if isinstance(error, UpdateRefusedError):
@@ -250,6 +264,12 @@ class UpdateDelivery:
             if update.declaration.envelope and _depends_on_masking(error):
                 await asyncio.to_thread(release_update_id, self._directory, update_id)
             self._remove_entry(update.entry, is_corrupt=isinstance(error, CorruptOutboxError))
+            if update.is_withdrawn:
+                with contextlib.suppress(TimeoutError, BlockfedError, OSError):
+                    async with asyncio.timeout(WITHDRAWAL_LOOKUP_TIMEOUT_SECONDS):
+                        counted = await self._find_counted_update(update)
+                    if counted.outcome and counted.update_id == update_id:
+                        return counted.outcome
             raise
         await wait_until_stored()
         await asyncio.to_thread(self._remove_entry, update.entry)
@@ -261,6 +281,44 @@ class UpdateDelivery:
                 REMEDIES,
             )
         return outcome
+
+    async def _send_unless_counted(
+        self, update: PendingUpdate, send: Callable[[], Awaitable[Outcome]]
+    ) -> Outcome:
+        """An update shares its outcome with each one of the same content and another ID."""
+        if outcome := await self._wait_for_equivalent_update(update):
+            return outcome
+        try:
+            return await send()
+        except UpdateRefusedError:
+            if outcome := await self._wait_for_equivalent_update(update):
+                return outcome
+            raise
+
+    async def _wait_for_equivalent_update(self, update: PendingUpdate) -> Outcome | None:
+        """Return None once no update with the content of `update` is accepted or committed."""
+        update_id, waits_for_commit = update.declaration.update_id, False
+        if not (ids := await asyncio.to_thread(find_equivalent_ids, self._directory, update_id)):
+            return None
+        while (
+            counted := await self._find_counted_update(update, waits_for_commit)
+        ).update_id in ids:
+            if counted.outcome:
+                return counted.outcome
+            update.accepted_or_done.set()
+            waits_for_commit = True
+        return None
+
+    async def _find_counted_update(
+        self, update: PendingUpdate, waits_for_commit: bool = False
+    ) -> CountedUpdate:
+        """Send only the base's number: the policy may forbid the declaration and its ID."""
+        if (await self._get_profile()).feature_level < FIND_UPDATE_FEATURE_LEVEL:
+            return CountedUpdate()
+        request = UpdateLookup(
+            base_number=_get_base_number(update), waits_for_commit=waits_for_commit
+        )
+        return await self._leader.call(FIND_UPDATE, request)
 
     def _remove_entry(self, entry: OutboxEntry, *, is_corrupt: bool = False) -> None:
         """A disk error must not replace the outcome. The next client removes what remains."""

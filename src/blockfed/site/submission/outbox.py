@@ -87,8 +87,9 @@ class OutboxRecord(Record):
 
 
 class OutboxEntry:
-    def __init__(self, record: OutboxRecord, file: ChunkFile) -> None:
+    def __init__(self, record: OutboxRecord, file: ChunkFile, values_digest: str = "") -> None:
         self.declaration = record.declaration
+        self.values_digest = values_digest  # of the base and the unencoded chunks; only of a draft
         self.record = record
         self._file: ChunkFile | None = file
 
@@ -254,7 +255,8 @@ class Outbox:
         record = record.replace(digest=_compute_record_digest(record.encode()))
         if not encoder.faults:
             temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
-        return OutboxEntry(record, file), temporary_path
+        values = json.dumps([base.digest, uncompressed_checksums], sort_keys=True).encode()
+        return OutboxEntry(record, file, compute_digest(values)), temporary_path
 
     def store_entry(self, entry: OutboxEntry, temporary_path: Path) -> OutboxEntry:
         """Make the result of `encode_update` durable. Its chunks can be read meanwhile.

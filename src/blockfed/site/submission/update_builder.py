@@ -1,5 +1,6 @@
 """Turns the arguments of a submission into a draft, for a real run and a dry run alike."""
 
+import json
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
@@ -10,7 +11,7 @@ from blockfed.client.fetch import Profile
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError
 from blockfed.model.codec import Encoding
-from blockfed.model.record import describe_validation_error
+from blockfed.model.record import compute_digest, describe_validation_error
 from blockfed.protocol.sites import MaskingParameters, Metrics
 from blockfed.site.privacy.masking import MaskingEncoder, UpdateMask
 from blockfed.site.privacy.policy import PolicyFile, find_changed_tables
@@ -57,10 +58,16 @@ class UpdateBuilder:
         self._trained_counts = self._policy_file.policy.round_counts(trained_counts)
         self._policy_file.check_counts(self._trained_counts)
         self._example_counts = self._policy_file.policy.round_counts(example_counts)
+        self._unrounded_counts = {str(name): str(count) for name, count in example_counts.items()}
         self._metrics = validate_metrics(metrics or {})
         self._step_count = validate_step_count(step_count)
         is_allowed = self._policy_file.policy.allows_telemetry("script_digest")
         self._script_digest = script_digest if is_allowed and profile.feature_level >= 4 else None
+
+    def compute_content_digest(self, draft: OutboxEntry) -> str:
+        """Return a digest that no policy changes. It could confirm a guess, so it is never sent."""
+        content = [draft.values_digest, self._unrounded_counts, self._step_count or None]
+        return compute_digest(json.dumps(content, sort_keys=True).encode())
 
     def encode_update(
         self,

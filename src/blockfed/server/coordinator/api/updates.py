@@ -1,4 +1,4 @@
-"""The handler that takes a site's update from its declaration to its outcome."""
+"""The handlers that take a site's update from its declaration to its outcome."""
 
 from collections.abc import Collection
 
@@ -6,11 +6,15 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Peer
 from blockfed.protocol.sites import (
+    POLL_SECONDS,
+    CountedUpdate,
     SubmitRequest,
+    UpdateLookup,
     UpdateState,
     UpdateStatus,
 )
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.state.history import find_committed_update
 from blockfed.server.coordinator.updates.submission import advance_update
 from blockfed.server.coordinator.workers.group import WorkerGroup
 
@@ -66,6 +70,29 @@ def _stop_awaiting_site(context: LeaderContext, site: str) -> None:
     ):
         context.schedule.restrict_extension(store.sites.keys() - {site})
         context.scheduler_signal.notify()
+
+
+async def find_update(context: LeaderContext, peer: Peer, request: UpdateLookup) -> CountedUpdate:
+    """Return the site's committed or accepted update from the request's base."""
+    site = await context.get_enrolled_site(peer)
+    store, base, may_wait = context.state_store, request.base_number, request.waits_for_commit
+    while True:
+        open_round = store.round
+        if committed := await find_committed_update(
+            store.history, open_round.parent, site.name, base
+        ):
+            return committed
+        if store.round is not open_round:
+            continue
+        accepted = store.updates.folded.get(site.name)
+        if accepted is None or accepted.base_version != base:
+            return CountedUpdate()
+        if context.leadership.is_lost:
+            raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
+        if not may_wait:
+            return CountedUpdate(update_id=accepted.update_id)
+        may_wait = False
+        await context.site_signals[site.name].wait(POLL_SECONDS)
 
 
 async def _wait_for_replacement(

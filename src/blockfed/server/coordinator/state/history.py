@@ -7,7 +7,7 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.sites import Declaration, Outcome
+from blockfed.protocol.sites import CountedUpdate, Declaration, Outcome
 
 
 class MissingRecordError(RequestError):
@@ -46,12 +46,19 @@ async def read_unless_lost(history: VersionHistory, number: int) -> VersionRecor
 async def find_outcome(
     history: VersionHistory, latest: VersionRecord, site: str, declaration: Declaration
 ) -> Outcome | None:
-    """Return the update's outcome if a version up to `latest` counted it.
+    """Return the update's outcome if a version up to `latest` counted it."""
+    update = await find_committed_update(history, latest, site, declaration.base.number)
+    return update.outcome if update and update.update_id == declaration.update_id else None
 
-    A site's counted bases strictly increase, so only the first version whose ledger reaches the
-    declared base can hold the update.
+
+async def find_committed_update(
+    history: VersionHistory, latest: VersionRecord, site: str, base: int
+) -> CountedUpdate | None:
+    """Return the site's update from version `base`, if a version up to `latest` counted one.
+
+    A site's counted bases strictly increase, so only the first version whose ledger reaches `base`
+    can hold the update.
     """
-    base = declaration.base.number
 
     def has_reached_base(record: VersionRecord) -> bool:
         return record.ledger.last_counted_bases.get(site, -1) >= base
@@ -71,7 +78,7 @@ async def find_outcome(
         else:
             low = middle + 1
     update = record.ledger.updates_by_site.get(site)
-    if update is None or (update.update_id, update.base_version) != (declaration.update_id, base):
+    if update is None or update.base_version != base:
         return None
     held_blocks = [
         name
@@ -81,7 +88,7 @@ async def find_outcome(
     frozen_blocks = [
         name for name in held_blocks if record.ledger.blocks[name].hold_reason is HoldReason.FROZEN
     ]
-    return Outcome(
+    outcome = Outcome(
         version_number=record.manifest.number,
         counted_blocks=[name for name in update.example_counts if name not in held_blocks],
         held_blocks=[name for name in held_blocks if name not in frozen_blocks],
@@ -92,3 +99,4 @@ async def find_outcome(
             if record.ledger.blocks[name].hold_reason is HoldReason.TOO_FEW_EXAMPLES
         ],
     )
+    return CountedUpdate(update_id=update.update_id, outcome=outcome)
