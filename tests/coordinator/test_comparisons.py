@@ -86,3 +86,14 @@ def test_comparison_keeps_a_bounded_number_of_ledgers():
     assert asyncio.run(store.compare_versions(None)).is_complete
 
     assert len(store.evaluation_history._reports._indexes) <= 2 * report_cache.MAX_OLD_LEDGER_COUNT
+
+
+def test_indexed_ledger_with_many_values_does_not_stay_decoded(monkeypatch):
+    monkeypatch.setattr("blockfed.model.version.MAX_DECODED_VALUE_COUNT", 0)
+    store = create_evaluated_store(mock.AsyncMock())
+
+    asyncio.run(store.compare_versions(None))
+
+    record = asyncio.run(store.history.read_version(41))
+    assert "ledger" not in vars(record)
+    assert record.ledger.evaluations.reports[0].metrics == {"auc": AUCS[40]}

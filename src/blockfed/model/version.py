@@ -9,6 +9,8 @@ from blockfed.model.manifest import BlockEntry, Manifest, ManifestHeader, Versio
 from blockfed.model.record import Digest, Record, compute_digest
 from blockfed.model.schema import SchemaExtension
 
+MAX_DECODED_VALUE_COUNT = 10_000  # of evaluations; each takes about 150 bytes
+
 
 class VersionRecord(Record):
     manifest_json: str
@@ -71,6 +73,12 @@ class VersionRecord(Record):
         return frozenset(
             digest for entry in entries for chunk in entry.chunks for digest in chunk.state_digests
         )
+
+    def release_large_ledger(self) -> None:
+        """Discard a decoded ledger whose reports take megabytes, until its next use."""
+        reports = self.ledger.evaluations.reports if "ledger" in vars(self) else ()
+        if sum(len(report.metrics) for report in reports) > MAX_DECODED_VALUE_COUNT:
+            del vars(self)["ledger"]
 
     def matches_digest(self, digest: Digest) -> bool:
         """Return whether both documents are intact and belong to the version named `digest`."""

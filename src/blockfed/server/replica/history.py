@@ -86,6 +86,9 @@ class History:
 
     def append_record(self, record: VersionRecord) -> None:
         self._mark_committed(record.id)
+        for cached_record in self._cache.values():
+            if cached_record is not record:
+                cached_record.release_large_ledger()
         self._cache_record(record)
 
     async def load_chain(self, latest: VersionId) -> None:

@@ -1,4 +1,4 @@
-"""The evaluation reports of committed ledgers, as arrays of 16 bytes for each value."""
+"""The evaluation reports of committed ledgers, as arrays of 12 bytes for each value."""
 
 from array import array
 from collections import defaultdict
@@ -49,6 +49,8 @@ class ReportCache:
             is_latest = number == latest.manifest.number
             record = latest if is_latest else await self._history.read_version(number)
             index = self._indexes[number] = _build_index(record.ledger.evaluations)
+            if not is_latest:
+                record.release_large_ledger()
             first_recent = latest.manifest.number - MAX_REPORT_DELAY_ROUNDS
             self._evict_indexes(first_recent, MAX_OLD_LEDGER_COUNT)
         return index
@@ -72,7 +74,8 @@ def _build_index(evaluations: Evaluations) -> LedgerIndex:
     for (number, site), group in groups.items():
         names = tuple(name for report in group for name in report.metrics)
         values = array("d", [value for report in group for value in report.metrics.values()])
-        counts = array("q", [r.get_example_count(name) for r in group for name in r.metrics])
+        counts = [report.get_example_count(name) for report in group for name in report.metrics]
         names = shared_names.setdefault(names, names)
-        reports[number].append(PackedReport(site, number, names, values, counts))
+        packed_counts = array("i" if max(counts) < 1 << 31 else "q", counts)
+        reports[number].append(PackedReport(site, number, names, values, packed_counts))
     return LedgerIndex(dict(reports), frozenset(evaluations.summaries))
