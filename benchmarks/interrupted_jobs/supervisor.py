@@ -30,7 +30,7 @@ SETUPS += [("rounds", "fsdp"), ("continuous", "fsdp")]
 
 def seed_fault(name):
     if name == "boundary":  # an exit takes any values for those of the last boundary
-        boundary.are_checksums_equal = lambda *_: True
+        boundary.ChecksumReader.matches_tensors = lambda *_: True
     elif name == "restore":  # an exit keeps swapped weights and later statistics
         boundary._Record.restore_values = lambda *_: None
     elif name == "private":  # only the periodic saves remain

@@ -1,6 +1,7 @@
 """The transfers and the results of the accelerator's branches, on a CPU under `trace_device`."""
 
 import contextlib
+import sys
 
 import pytest
 import torch
@@ -9,8 +10,9 @@ from torch import nn
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, write_initial_model
 from blockfed.torch.tensors import snapshot
+from blockfed.torch.tensors.constants import ConstantCheck
 from tests.support import wait_until
-from tests.torch_adapter.device_trace import trace_device
+from tests.torch_adapter.device_trace import mark_tensor, trace_device
 from tests.torch_adapter.step_model import TIMEOUT
 
 CONFIG = """
@@ -52,6 +54,19 @@ def download_next_version(cluster, site):
     wait_until(lambda: site._merger.is_merge_due, TIMEOUT)
 
 
+def refuse_device_allocations(monkeypatch):
+    def wrap_function(function, device_argument_index):
+        def call_function(*arguments, **options):
+            if not arguments[device_argument_index].is_cpu:
+                raise torch.OutOfMemoryError
+            return function(*arguments, **options)
+
+        return call_function
+
+    monkeypatch.setattr(snapshot, "add_change", wrap_function(snapshot.add_change, 1))
+    monkeypatch.setattr(torch, "empty_like", wrap_function(torch.empty_like, 0))
+
+
 def list_values(model):
     return torch.cat(list(model)).detach().unique().tolist()
 
@@ -76,7 +91,7 @@ def test_only_whole_copies_take_a_transfer_for_each_tensor(cluster):
     assert [count / TENSOR_COUNT for count in counts] == pytest.approx(copy_counts, abs=0.5)
 
 
-@pytest.mark.parametrize("case", ["plain", "tied", "on_version", "failed_merge"])
+@pytest.mark.parametrize("case", ["plain", "tied", "on_version", "failed_merge", "out_of_memory"])
 def test_merge_and_its_saved_copy_count_each_step_once(cluster, monkeypatch, case):
     model, site_directory = build_model(case == "tied"), cluster.enroll_site(case)
     options = {"on_version": lambda _: None} if case == "on_version" else {}
@@ -90,6 +105,8 @@ def test_merge_and_its_saved_copy_count_each_step_once(cluster, monkeypatch, cas
         download_next_version(cluster, site)
         if case == "failed_merge":
             monkeypatch.setattr(snapshot, "add_change", lambda *_: 1 / 0)
+        elif case == "out_of_memory":
+            refuse_device_allocations(monkeypatch)
         site.finish_step()
         assert list_values(model) == [start + 2.5]
         raise ZeroDivisionError
@@ -97,3 +114,40 @@ def test_merge_and_its_saved_copy_count_each_step_once(cluster, monkeypatch, cas
     with join_continuously(model := build_model(), site_directory, {"all": 1}):
         assert list_values(model) == [start + (2 if case == "failed_merge" else 2.5)]
     cluster.close_round(TIMEOUT)
+
+
+def test_exit_after_a_move_to_the_host_keeps_the_steps(cluster):
+    model, site_directory = build_model(), cluster.enroll_site("moved")
+    with (
+        contextlib.suppress(SystemExit),
+        trace_device(model),
+        join_continuously(model, site_directory, {"all": 1}) as site,
+    ):
+        (start,) = list_values(model)
+        train_steps(site, model, 3)
+        for parameter in model:
+            parameter.data = parameter.data.cpu()
+        sys.exit()
+    cluster.close_round(TIMEOUT)
+
+    with join_continuously(model := build_model(), site_directory, {"all": 1}):
+        assert list_values(model) == [start + 3]
+
+
+def test_opposite_changes_of_a_frozen_tensor_do_not_cancel():
+    model = nn.ParameterDict({"bias": torch.tensor([0.09, 0.1])}).requires_grad_(False)
+    with trace_device(model):
+        (copy := snapshot.Snapshot()).capture_tensors(dict(model))
+        assert copy.is_frozen("bias", model.bias)
+        model.bias.data.view(torch.int32).add_(torch.tensor([5, -5]))
+
+        assert not copy.is_frozen("bias", model.bias)
+
+
+def test_move_of_an_integer_constant_is_no_change():
+    model = nn.ParameterDict({"codes": nn.Parameter(torch.arange(64), requires_grad=False)})
+    (check := ConstantCheck(model, ["codes"])).record_load(())
+    with trace_device(model):
+        assert not check.list_changes(["codes"])
+        mark_tensor(model.codes, False)
+        assert not check.list_changes(["codes"])

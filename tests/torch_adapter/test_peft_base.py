@@ -109,6 +109,18 @@ def has_trained_adapter(site):
 each_loop = pytest.mark.parametrize("run_loop", [run_rounds, run_continuously])
 
 
+@each_loop
+def test_merge_below_the_rounding_error_raises_if_the_adapter_is_reset(cluster, site, run_loop):
+    model = build_model()
+
+    def merge_adapter():
+        get_base_weight(model).data *= 1 + 2**-22
+        nn.init.zeros_(model.base_model.model.layers[0].lora_B["default"].weight)
+
+    with pytest.raises(ChangedConstantError, match="layers.0.base_layer.weight"):
+        run_loop(cluster, site, model, merge_adapter)
+
+
 def test_draft_lists_the_base_but_no_inactive_adapter(tmp_path):
     model = nn.ModuleDict({"text": build_model(), "other": nn.Linear(2, 2).requires_grad_(False)})
     model["text"].add_adapter("second", peft.LoraConfig(r=2, target_modules=["0"]))

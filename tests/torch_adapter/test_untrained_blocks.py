@@ -6,6 +6,7 @@ from torch import nn
 
 from blockfed.torch import AmbiguousTrainingError
 from blockfed.torch.declarations.declaration import BlockSelector
+from blockfed.torch.optim.optimizers import discover_optimizers
 from tests.torch_adapter.architectures import (
     ENCODER_CONFIG,
     ENCODERS,
@@ -14,7 +15,16 @@ from tests.torch_adapter.architectures import (
     TwoStems,
     run_steps,
 )
-from tests.torch_adapter.models import select_blocks
+from tests.torch_adapter.models import (
+    MODALITIES,
+    SHARED_BLOCKS,
+    XRAY_BLOCKS,
+    MultimodalModel,
+    compute_loss,
+    make_inputs,
+    observe_round,
+    select_blocks,
+)
 
 SHAPE = (6,)
 # Only a norm layer's scale shows the zero input, and these optimizers move it alike on real data.
@@ -201,3 +211,27 @@ def test_change_that_fits_decay_and_training_is_declared():
 
     assert is_trained(nn.Linear(4, 2), lambda model: (run_adam_step(model), model.zero_grad()))
     assert is_trained(nn.Linear(4, 2), run_adam_step)
+
+
+def test_momentum_of_the_master_weights_of_an_unused_encoder_is_not_declared():
+    """DeepSpeed gives unused parameters zero gradients."""
+    model, selector = MultimodalModel(), BlockSelector()
+    masters = [parameter.detach().clone() for parameter in model.parameters()]
+    optimizer = torch.optim.AdamW(masters, lr=0.01)
+    discover_optimizers()
+
+    def take_steps(modalities):
+        for _ in range(3):
+            model.zero_grad()
+            compute_loss(model, make_inputs(modalities)).backward()
+            for master, parameter in zip(masters, model.parameters(), strict=True):
+                master.grad = torch.zeros_like(master) if parameter.grad is None else parameter.grad
+            optimizer.step()
+            for master, parameter in zip(masters, model.parameters(), strict=True):
+                parameter.data.copy_(master)
+
+    assert (
+        observe_round(model, lambda _: take_steps(MODALITIES), selector=selector) == SHARED_BLOCKS
+    )
+    blocks = observe_round(model, lambda _: take_steps(["report"]), selector=selector)
+    assert blocks == SHARED_BLOCKS - XRAY_BLOCKS

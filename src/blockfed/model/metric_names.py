@@ -1,5 +1,6 @@
 """What the name of a metric implies."""
 
+import functools
 import re
 
 MINIMIZED_METRICS = frozenset(
@@ -23,6 +24,11 @@ def list_directions(metric_name: str) -> tuple[int, ...]:
         if words[-1] in MINIMIZED_METRICS:
             return (-1,)
     return (1, -1)
+
+
+@functools.lru_cache(maxsize=4096)
+def contains_word(text: str, word: str) -> bool:
+    return bool(re.search(rf"(?<![a-z0-9]){re.escape(word.lower())}(?![a-z0-9])", text.lower()))
 
 
 def is_loss_metric(metric_name: str) -> bool:

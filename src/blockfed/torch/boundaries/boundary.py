@@ -19,7 +19,6 @@ from blockfed.torch.tensors.arrays import synchronize_devices
 from blockfed.torch.tensors.checksums import (
     ChecksumReader,
     Checksums,
-    are_checksums_equal,
     group_by_type,
 )
 from blockfed.torch.tensors.naming import is_sharded_tensor
@@ -53,6 +52,12 @@ class Boundary:
         """Mark a boundary, which must also follow each load. It synchronizes no device."""
         for record, parameters, buffers in self._list_records():
             record.record_state(parameters, buffers)
+
+    def record_private_buffers(self) -> None:
+        """Move their boundary, if the private parameters are still at it."""
+        for record, parameters, buffers in self._list_records(is_private_only=True):
+            if record.matches_parameters(parameters):
+                record.record_state(parameters, buffers)
 
     def copy_values(self) -> None:
         """Mark a boundary, and copy the parameters to an unnamed file until the next one."""
@@ -183,8 +188,8 @@ class _Record:
 
     def matches_parameters(self, parameters: Tensors) -> bool:
         synchronize_devices(parameters.values())  # an edit may be on another stream
-        return self.checksums is not None and are_checksums_equal(
-            self.checksums, self._reader.compute_checksums(parameters.values())
+        return self.checksums is not None and self._reader.matches_tensors(
+            self.checksums, parameters.values()
         )
 
     def can_restore(self, parameters: Tensors, buffers: Tensors) -> bool:

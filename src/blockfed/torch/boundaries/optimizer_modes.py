@@ -15,11 +15,13 @@ from torch.optim.optimizer import Optimizer
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.torch.boundaries.boundary import Boundary
+from blockfed.torch.optim.iterate_check import IterateCheck
 from blockfed.torch.optim.optimizers import list_optimizers
 from blockfed.torch.optim.schedule_free import (
     ModeSwitch,
     find_switch,
     list_iterates,
+    list_switches,
     wrap_optimizers,
 )
 from blockfed.torch.optim.steps import (
@@ -30,7 +32,7 @@ from blockfed.torch.optim.steps import (
 )
 from blockfed.torch.parallel.ranks import RankGroup
 from blockfed.torch.tensors.arrays import get_local_values
-from blockfed.torch.tensors.checksums import ChecksumReader, Checksums, are_checksums_equal
+from blockfed.torch.tensors.checksums import ChecksumReader, Checksums
 
 
 class OptimizerModes:
@@ -58,7 +60,20 @@ class OptimizerModes:
             self._state_ids[optimizer] = id(vars(optimizer).get("state"))
             if self._select_iterates(optimizer) and (switch := find_switch(optimizer)):
                 record = self._records.setdefault(optimizer, _Record(switch))
-                record.switch, record.load_mode = switch, switch.get_mode()
+                record.switch, record.has_step = switch, False
+                record.load_mode = self._get_shared_mode(record)
+                self._sample_iterates(record)
+
+    def record_version(self) -> None:
+        """The module holds a whole version, which must outlast an optimizer's `eval`."""
+        ids = {id(x) for path, x in self._model.named_parameters() if path in self.shared_paths}
+        for switch in list_switches(ids):
+            switch.record_version(ids)
+
+    def record_iterates(self) -> None:
+        """blockfed has replaced iterates, inside `enter_load_modes`."""
+        for optimizer, record in self._records.items():
+            record.iterates.record_samples(optimizer)
 
     @contextlib.contextmanager
     def enter_load_modes(self, ranks: RankGroup | None = None) -> Iterator[bool]:
@@ -74,17 +89,23 @@ class OptimizerModes:
         for record in records:
             record.verify_state()
             if record.load_mode is None:
-                record.load_mode = record.switch.get_mode()
+                record.load_mode = self._get_shared_mode(record)
+            if record.has_step:  # otherwise compiled steps may have changed the iterates
+                record.iterates.compare_samples(record.switch.get_optimizer())
         paths = {path for record in records for path in self._list_edited_paths(record)}
+        results = [(paths, any(record.iterates.has_edit for record in records))]
         if records and ranks and ranks.has_peers:
-            paths = paths.union(*ranks.gather_objects(paths))
+            results = ranks.gather_objects(results[0])
+        if any(has_edit for _, has_edit in results):
+            raise _create_state_error()
+        paths = {path for rank_paths, _ in results for path in rank_paths}
         if paths:
             raise ConfigurationError(
                 f"the parameters {format_names(paths)} were edited after the eval() of a "
                 "schedule-free optimizer that is read in training mode, whose train() would "
                 "partly undo the edit, so they are not sent; call optimizer.train() before the edit"
             )
-        is_converted = any(record.load_mode != record.switch.get_mode() for record in records)
+        is_converted = any(record.load_mode != self._get_shared_mode(record) for record in records)
         with contextlib.ExitStack() as stack:
             for record in records:
                 mode = bool(record.load_mode)
@@ -101,6 +122,7 @@ class OptimizerModes:
                 record.is_active = False
         if optimizer in self._records:
             self._records[optimizer].verify_state()
+            self._records[optimizer].iterates.compare_samples(optimizer)
             if self._records[optimizer].load_mode is False:
                 self._boundary.discard_state()  # its copy cannot be converted with later iterates
         elif (
@@ -115,7 +137,10 @@ class OptimizerModes:
             if not (self._select_iterates(optimizer) and (switch := find_switch(optimizer))):
                 return
             self._records[optimizer] = _Record(switch)
-        self._records[optimizer].is_active = True
+        record = self._records[optimizer]
+        record.is_active = record.has_step = True
+        self._sample_iterates(record)
+        record.iterates.record_samples(optimizer)
 
     @contextlib.contextmanager
     def record_mode_switch(self, parameters: list[Tensor]) -> Iterator[None]:
@@ -126,7 +151,16 @@ class OptimizerModes:
             yield
         for record in records if is_own else ():
             record.is_active = True
-            record.checksums = {} if record.switch.get_mode() else self._compute_checksums(record)
+            is_training = self._get_shared_mode(record)
+            record.checksums = {} if is_training else self._compute_checksums(record)
+
+    def _get_shared_mode(self, record: "_Record") -> bool:
+        return record.switch.get_parameter_mode(self._paths_by_id)
+
+    def _sample_iterates(self, record: "_Record") -> None:
+        if not record.iterates.has_samples:
+            pairs = self._select_iterates(record.switch.get_optimizer()).values()
+            record.iterates.select_samples(list(pairs))
 
     def _select_iterates(self, optimizer: Optimizer) -> dict[str, tuple[Tensor, Tensor]]:
         """Return each shared parameter with its iterate, by its path."""
@@ -141,12 +175,15 @@ class OptimizerModes:
 
     def _list_edited_paths(self, record: "_Record") -> list[str]:
         """Find the edits that a conversion would alter. blockfed's writes move the iterate too."""
-        if not record.load_mode or record.switch.get_mode():
+        if not record.load_mode or self._get_shared_mode(record):
             return []
+        pairs, reader = self._select_iterates(record.switch.get_optimizer()), ChecksumReader()
         return [
             path
-            for path, pair in self._compute_checksums(record).items()
-            if list(map(are_checksums_equal, pair, record.checksums.get(path, ()))) == [False, True]
+            for path in pairs.keys() & record.checksums.keys()
+            for checks in [zip(record.checksums[path], pairs[path], strict=True)]
+            if [reader.matches_tensors(x, [get_local_values(y)]) for x, y in checks]
+            == [False, True]
         ]
 
 
@@ -158,6 +195,8 @@ class _Record:
         self.load_mode: bool | None = None  # None if it had no state then, so that both were equal
         self.is_active = False  # no other optimizer has moved its parameters since it did
         self.checksums: dict[str, list[Checksums]] = {}  # as of the last `eval`
+        self.has_step = False  # an observed one, since the last load
+        self.iterates = IterateCheck()
         self._state = switch.get_optimizer().state
 
     def verify_state(self) -> None:

@@ -2,10 +2,12 @@
 
 import contextlib
 import fcntl
+import json
 import logging
 import shutil
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
+from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
 import torch
@@ -17,11 +19,16 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.site.private_versions import PRIVATE_FILE_NAME
 from blockfed.storage.files import TEMPORARY_SUFFIX, stage_file
+from blockfed.torch.optim.schedule_free import enter_modes, list_switches
 from blockfed.torch.optim.weight_copies import copy_tensors
+from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.tensors.arrays import compute_checksum
 
 INITIAL_DIGEST_KEY = "blockfed.initial_digest"  # of the parameters that the first job started from
+INITIAL_CHECKSUMS_KEY = "blockfed.initial_checksums"  # likewise, by name; not in release 0.4.0
+MODE_KEY = "blockfed.optimizer_mode"  # of the parameters, if a schedule-free optimizer trains them
 MIN_CHECKPOINT_CORRELATION = 0.5
+MAX_CONVERSION_ERROR = 16  # of a switch of that mode, in the dtype's epsilons of the tensor's norm
 
 Tensors = Mapping[str, torch.Tensor]
 
@@ -66,19 +73,25 @@ class PrivateStore:
             for abandoned in site_directory.glob(f".{self.path.stem}.*{TEMPORARY_SUFFIX}"):
                 shutil.rmtree(abandoned, ignore_errors=True)  # NFS keeps a file that is open
 
-    def restore_tensors(self, tensors: Tensors, are_newer: bool = False) -> None:
+    def restore_tensors(
+        self, tensors: Tensors, are_newer: bool = False, trained_names: Collection[str] = ()
+    ) -> None:
         """Copy the saved values into `tensors`. A tensor that was never saved keeps its value.
 
-        If `tensors` are newer than the file, they stay, and the next save writes them.
+        If `tensors` are newer than the file, they stay, and the next save writes them. It raises
+        instead of replacing one of `trained_names`.
         """
         with self._lock_file():
-            saved, digest = self._read_tensors(), _compute_digest(_select_parameters(tensors))
-            self._initial_metadata = {INITIAL_DIGEST_KEY: self._read_initial_digest() or digest}
+            saved, metadata = self._read_tensors(), self._read_metadata()
+            is_initial = self._record_initial_values(_select_parameters(tensors), saved, metadata)
             if are_newer:
                 self._baseline = saved
-            else:
-                if digest != self._initial_metadata[INITIAL_DIGEST_KEY]:
-                    self._preserve_checkpoint(tensors, saved, digest)
+                return
+            is_converted = _find_mode(tensors) not in (None, metadata.get(MODE_KEY))
+            is_converted &= MODE_KEY in metadata
+            with self._enter_mode(tensors, metadata[MODE_KEY]) if is_converted else nullcontext():
+                if not is_initial:
+                    self._preserve_checkpoint(tensors, saved, trained_names, is_converted)
                 self._load_tensors(saved, tensors)
 
     def save_tensors(self, tensors: Tensors, is_submitted: bool = True) -> None:
@@ -95,7 +108,7 @@ class PrivateStore:
             if self._has_interim_values(saved):
                 saved |= {name: self._baseline[name] for name in self._interim}
                 if not self._merge_tensors(tensors, saved, is_submitted):
-                    self._write_tensors(saved)  # the module has returned to those values
+                    self._write_tensors(saved, tensors)  # the module has returned to those values
             else:
                 self._merge_tensors(tensors, saved, is_submitted)
             self._interim = {}
@@ -116,7 +129,7 @@ class PrivateStore:
             if self._list_diverged_names(tensors, names):
                 return False
             values = {n: tensors[n] if n in names else self._baseline[n] for n in tensors}
-            written = self._write_tensors(saved | values)
+            written = self._write_tensors(saved | values, tensors)
             self._interim = {name: written[name] for name in tensors}
             self._baseline = self._interim | self._baseline
             return True
@@ -159,13 +172,45 @@ class PrivateStore:
         elif local_names or (is_submitted and tensors.keys() - saved.keys()):
             # An unchanged tensor keeps its saved dtype, which the module may have rounded.
             names = local_names | foreign_names | (tensors.keys() - saved.keys())
-            self._baseline = self._write_tensors(saved | {name: tensors[name] for name in names})
+            self._baseline = self._write_tensors(saved | {x: tensors[x] for x in names}, tensors)
             return True
         return False
 
-    def _write_tensors(self, values: Tensors) -> dict[str, torch.Tensor]:
-        save_tensors(self.path, values, self._build_metadata() | self._initial_metadata)
+    def _write_tensors(self, values: Tensors, tensors: Tensors) -> dict[str, torch.Tensor]:
+        """The parameters in `values` have the mode of the module's `tensors`."""
+        metadata = self._build_metadata() | self._initial_metadata
+        if mode := _find_mode(tensors):
+            metadata[MODE_KEY] = mode
+        save_tensors(self.path, values, metadata)
         return self._read_tensors()
+
+    def _enter_mode(self, tensors: Tensors, mode: str) -> AbstractContextManager[None]:
+        if any(get_trained_tensor(tensor) is not tensor for tensor in tensors.values()):
+            raise ConfigurationError(
+                f"{self.path} has the private blocks as after the schedule-free optimizer's "
+                f"{mode}(), and sharded ones cannot be converted; call that before joining"
+            )
+        model = self._model or torch.nn.Module()
+        return enter_modes(model, mode == "train", set(map(id, tensors.values())))
+
+    def _record_initial_values(
+        self, parameters: Tensors, saved: Tensors, metadata: Mapping[str, str]
+    ) -> bool:
+        """Return whether each saved parameter has the value from which its first job started."""
+        checksums = _compute_checksums(parameters)
+        old_checksums = {name: checksums[name] for name in checksums.keys() & saved.keys()}
+        initial: dict[str, int] = json.loads(metadata.get(INITIAL_CHECKSUMS_KEY, "{}"))
+        digest = metadata.get(
+            INITIAL_DIGEST_KEY, "unknown" if saved else _compute_digest(checksums)
+        )
+        if digest in map(_compute_digest, (checksums, old_checksums)):
+            initial |= old_checksums
+        initial |= {name: checksums[name] for name in checksums.keys() - saved.keys()}
+        self._initial_metadata = {
+            INITIAL_DIGEST_KEY: digest,
+            INITIAL_CHECKSUMS_KEY: json.dumps(initial),
+        }
+        return old_checksums.items() <= initial.items()
 
     def _has_interim_values(self, saved: Tensors) -> bool:
         return bool(self._interim) and not _list_changes(self._interim, saved)
@@ -200,17 +245,29 @@ class PrivateStore:
         save_tensors(path, tensors, self._build_metadata())
         return path
 
-    def _preserve_checkpoint(self, tensors: Tensors, saved: Tensors, digest: str) -> None:
+    def _preserve_checkpoint(
+        self, tensors: Tensors, saved: Tensors, trained_names: Collection[str], is_converted: bool
+    ) -> None:
         """Values that resemble the file's are no new initialization, and may be further trained."""
-        pairs = [
-            (tensor.detach().cpu(), saved[name].to(tensor.dtype))
-            for name, tensor in _select_parameters(tensors).items()
+        parameters = _select_parameters(tensors)
+        pairs = {
+            name: (tensor.detach().cpu(), saved[name].to(tensor.dtype))
+            for name, tensor in parameters.items()
             if name in saved and saved[name].shape == tensor.shape
-        ]
+        }
+        is_same = _is_conversion if is_converted else _is_equal
+        changed_names = {name for name, pair in pairs.items() if not is_same(*pair)}
+        if names := changed_names.intersection(trained_names):
+            raise ConfigurationError(
+                f"this process has trained the private tensors {format_names(names)} outside a "
+                f"loop, and {self.path} would replace them; move that file away to keep the "
+                "module's values, or omit that training if the file exists"
+            )
+        digest = _compute_digest(_compute_checksums(parameters))
         path = self.path.with_stem(f"{self.path.stem}.conflict-{digest}")
-        if all(_is_equal(*pair) for pair in pairs) or path.exists():
+        if not changed_names or path.exists():
             return
-        if _compute_correlation(pairs) >= MIN_CHECKPOINT_CORRELATION:
+        if _compute_correlation(list(pairs.values())) >= MIN_CHECKPOINT_CORRELATION:
             save_tensors(path, tensors, self._build_metadata())
             logger.warning(
                 "%s replaces the module's private blocks, which come from a checkpoint or from "
@@ -219,11 +276,11 @@ class PrivateStore:
                 path,
             )
 
-    def _read_initial_digest(self) -> str | None:
+    def _read_metadata(self) -> dict[str, str]:
         if not self.path.exists():
-            return None
+            return {}
         with safe_open(self.path, "pt") as file:
-            return str((file.metadata() or {}).get(INITIAL_DIGEST_KEY, "unknown"))
+            return dict(file.metadata() or {})
 
     def _read_tensors(self) -> dict[str, torch.Tensor]:
         try:
@@ -261,9 +318,25 @@ def _select_parameters(tensors: Tensors) -> dict[str, torch.Tensor]:
     }
 
 
-def _compute_digest(tensors: Tensors) -> str:
-    checksums = [int(compute_checksum(tensors[name].real.float())) for name in sorted(tensors)]
-    return blake3(repr(checksums).encode()).hexdigest(8)
+def _find_mode(tensors: Tensors) -> str | None:
+    ids = {id(get_trained_tensor(tensor)) for tensor in tensors.values()}
+    modes = ("train" if switch.get_parameter_mode(ids) else "eval" for switch in list_switches(ids))
+    return next(modes, None)
+
+
+def _compute_checksums(tensors: Tensors) -> dict[str, int]:
+    return {name: int(compute_checksum(tensor.real.float())) for name, tensor in tensors.items()}
+
+
+def _compute_digest(checksums: Mapping[str, int]) -> str:
+    return blake3(repr([checksums[name] for name in sorted(checksums)]).encode()).hexdigest(8)
+
+
+def _is_conversion(first: torch.Tensor, second: torch.Tensor) -> bool:
+    if _is_equal(first, second):
+        return True
+    tolerance = MAX_CONVERSION_ERROR * torch.finfo(first.dtype).eps
+    return bool((first - second).norm() <= tolerance * second.norm())
 
 
 def _compute_correlation(pairs: list[tuple[torch.Tensor, torch.Tensor]]) -> float:

@@ -70,6 +70,8 @@ class RoundEvidence:
         has_zero_gradient = calls.has_zero_gradient and not calls.has_gradient
         if has_zero_gradient and self._is_recorded(block) and not self._is_edited(block):
             return "the gradient of its output was zero"
+        if self._is_unused_with_masters(block):
+            return "none of its layers was called"
         return self._select_evidence(block)._find_fixed_input(block)
 
     def find_unobserved_zeros(self, block: str) -> str | None:
@@ -260,6 +262,19 @@ class RoundEvidence:
         names, tensors = self.classifier.list_parameters(block), self._binding.tensors
         other_names = (name for name in names if id(tensors[name]) not in ids)
         return self._input_log.is_complete(block) and not self.classifier.has_trained(other_names)
+
+    def _is_unused_with_masters(self, block: str) -> bool:
+        """DeepSpeed gives the masters of an unused layer zero gradients, so momentum moves them."""
+        log, tensors = self._input_log, self._binding.tensors
+        if log.blocks[block].modules or log.has_compiled_calls or log.script_calls:
+            return False
+        parameters = (tensors[name] for name in self.classifier.list_parameters(block))
+        ids = {id(parameter) for parameter in parameters if parameter.requires_grad}
+        if not (ids and ids <= self._gradient_log.mastered_ids and log.is_complete(block)):
+            return False
+        # Other parameters may be used without a call of their module.
+        layers = self._list_layer_weights([block])
+        return any(isinstance(layer, nn.Linear | _ConvNd) for _, layer in layers)
 
     def _is_edited(self, block: str) -> bool:
         """Return whether something other than an optimizer step is known to have trained it."""

@@ -11,6 +11,7 @@ from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
 
 from blockfed.site.updates.block_changes import Gradient
+from blockfed.torch.optim.optimizers import find_master_parameters
 from blockfed.torch.optim.steps import (
     is_capturing_graph,
     list_parameters,
@@ -33,6 +34,7 @@ class GradientLog:
         self._checksums: dict[int, Tensor] = {}  # after the last step, until a nonzero gradient
         self._shard_gradients: dict[int, Gradient] = {}  # of the host copies of sharded ones
         self.step_count = 0
+        self.mastered_ids: set[int] = set()  # whose gradients an optimizer reads from other tensors
         self._has_seen_capture = False
         observe_steps(self)
 
@@ -41,6 +43,9 @@ class GradientLog:
             self._parameters = {id(parameter): parameter for parameter in model.parameters()}
             self._flags, self._checksums, self.step_count = {}, {}, 0
             self._shard_gradients = {}
+        masters = find_master_parameters(model).values()
+        self.mastered_ids = {id(parameter) for parameters in masters for parameter in parameters}
+        self.mastered_ids |= {k for k, x in self._parameters.items() if hasattr(x, "_hp_mapping")}
 
     def merge_shards(self, parameter: Tensor, gradients: Collection[Gradient]) -> None:
         self._shard_gradients[id(parameter)] = min(gradients, key=SHARD_PRECEDENCE.index)

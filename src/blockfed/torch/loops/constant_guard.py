@@ -2,7 +2,7 @@
 
 import logging
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import cast
 
 from torch import nn
@@ -12,6 +12,7 @@ from blockfed.torch.loops.session import SiteSession, log_save_errors
 from blockfed.torch.module.evaluation_state import use_training_mode
 from blockfed.torch.module.frozen_base import list_constants
 from blockfed.torch.parallel.ranks import RankGroup
+from blockfed.torch.stale_weights.resets import ResetCheck
 from blockfed.torch.tensors.constants import ConstantCheck
 
 logger = logging.getLogger(__name__)
@@ -24,6 +25,7 @@ class ConstantGuard:
         self._model, self._ranks, self._session = model, ranks, session  # only the owner has one
         self._names = ranks.run_on_owner(lambda: list_constants(cast(SiteSession, session).binding))
         self._check = ConstantCheck(model, self._names.checked, self._names.tables)
+        self._resets = ResetCheck()
         self._changes_at_copy: list[str] = []
         self._is_loaded = self._has_ended = False
 
@@ -33,7 +35,7 @@ class ConstantGuard:
             return self._check.drifted_names
         check, self._has_ended = self._check, is_last
         whole_names = check.names if is_last else self._names.appended | check.drifted_names
-        results = self._ranks.gather_objects((check.list_changes(whole_names), check.drifted_names))
+        results = self._ranks.gather_objects((self._list_changes(whole_names), check.drifted_names))
         if names := {name for changes, _ in results for name in changes}:
             raise ChangedConstantError(names)
         check.drifted_names = {name for _, drifted_names in results for name in drifted_names}
@@ -51,11 +53,15 @@ class ConstantGuard:
         self._ranks.run_and_broadcast(write_module)
         self._ranks.skipped_names, self._is_loaded = self._ranks.skipped_names | names, True
         self._check.record_load(names | self._names.appended)
+        self._resets.watch_parameters(self._model if self._check.names else None)
+
+    def finish_step(self) -> None:
+        self._resets.finish_step()
 
     @use_training_mode
     def record_copy(self) -> None:
         """Call it at a boundary that is copied. A validation may merge an adapter afterwards."""
-        self._changes_at_copy = self._check.list_changes(self._check.names)
+        self._changes_at_copy = self._list_changes(self._check.names)
 
     @use_training_mode
     def log_changes_at_exit(self, has_copy: bool = False) -> str | None:
@@ -70,3 +76,9 @@ class ConstantGuard:
             return None
         logger.error("%s", message := str(ChangedConstantError(self._changes_at_copy)))
         return message
+
+    def _list_changes(self, whole_names: Collection[str]) -> list[str]:
+        """A drift beside a reset is a permanent merge: an undone one leaves its adapter intact."""
+        names = self._check.list_changes(whole_names)
+        drifted_names = self._check.drifted_names - self._names.tables
+        return [*names, *drifted_names] if drifted_names and self._resets.has_reset() else names

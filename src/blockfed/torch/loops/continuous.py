@@ -12,6 +12,7 @@ from torch import nn
 
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.site.client import Client
+from blockfed.site.privacy.policy import read_policy
 from blockfed.site.training_script import TrainingScript
 from blockfed.site.updates.counts import validate_count
 from blockfed.torch.declarations.declaration import AmbiguousTrainingError
@@ -23,6 +24,7 @@ from blockfed.torch.loops.schedule import EXIT_SILENCE_SECONDS, Merger, StepActi
 from blockfed.torch.loops.session import SiteSession, log_save_errors
 from blockfed.torch.loops.snapshot_progress import SnapshotProgress
 from blockfed.torch.loops.step_mask import mask_steps
+from blockfed.torch.loops.step_metrics import StepMetrics
 from blockfed.torch.module.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.optim.steps import observe_step_starts
 from blockfed.torch.optim.weight_copies import TensorWriter
@@ -123,7 +125,7 @@ class ContinuousSite:
         self._on_version = on_version
         self._requests = RequestRunner(runner, on_evaluation_request)
         self._timeout = timeout
-        self._metrics: dict[str, SupportsFloat] = {}
+        self._metrics = StepMetrics()
         self._step_started_at = 0.0
         self._is_ready = False  # False in a call, after its failure, and after the exit
         self._is_running = False  # from the end of the entry until the last submission
@@ -141,7 +143,8 @@ class ContinuousSite:
     @property
     def is_paused(self) -> bool:
         """Whether the rounds are paused, as of a few seconds ago. Every rank must read it."""
-        return self._ranks.run_on_owner(lambda: self._merger.poll_round().status.is_paused)
+        status = self._ranks.run_on_owner(lambda: self._merger.poll_round().status)
+        return status.is_paused and not status.is_finished
 
     @property
     def hyperparameters(self) -> Mapping[str, Any]:
@@ -188,7 +191,7 @@ class ContinuousSite:
             return
         step_counts = convert_step_examples(example_count, self.example_counts)
         self._is_ready = False
-        self.record_metrics(metrics or {})
+        self._metrics.finish_step(metrics or {}, step_counts)
         step_seconds = started_at - self._step_started_at
         termination.finish_step(step_seconds)
         action = self._ranks.run_on_owner(
@@ -197,6 +200,7 @@ class ContinuousSite:
         if action is not None:
             with self._runner.modes.enter_load_modes(self._ranks):
                 self._run_action(action, step_seconds)
+            self._load_final_version()
             self._ranks.start_records()
             self._runner.record_boundary()
         self._step_started_at, self._is_ready = time.monotonic(), True
@@ -219,7 +223,7 @@ class ContinuousSite:
 
     def record_metrics(self, metrics: Mapping[str, SupportsFloat]) -> None:
         """Set training metrics of the next update, without counting a step."""
-        self._metrics.update(metrics)
+        self._metrics.record_values(metrics)
 
     def wait_for_upload(self) -> None:
         """Wait until the last update is accepted, for as long as the exit would."""
@@ -293,6 +297,7 @@ class ContinuousSite:
         if self._ranks.is_owner:
             resources.callback(runner.progress.session.save_after_interruption)
         self._load_version()
+        self._load_final_version()
         blocks = runner.parameter_blocks
         resources.enter_context(mask_steps(self._model, blocks, lambda: runner.limited_blocks))
         if not self.is_finished:
@@ -312,13 +317,15 @@ class ContinuousSite:
         self._runner.boundary.record_state()
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
-        with self._runner.modes.enter_load_modes(self._ranks):
+        with contextlib.ExitStack() as load_modes:
+            load_modes.enter_context(self._runner.modes.enter_load_modes(self._ranks))
             self._runner.constants.verify_tensors(is_last=True)
             self._gather_counted_state()
             if not self.is_finished and self._ranks.run_on_owner(lambda: self._merger.is_merge_due):
                 self._merge_version()
             if self.is_finished:
-                self._load_whole_version()
+                load_modes.close()
+                self._load_final_version()
             self._ranks.run_on_owner(self._submit_progress)
             self._is_running = False
             self._ranks.wait_on_owner(self._save_and_close)
@@ -388,6 +395,7 @@ class ContinuousSite:
         finally:
             self._runner.progress.save_at_exit()
             self._merger.wait_for_uploads(self._compute_exit_timeout())
+        self._runner.progress.save_unsent_update()
         self._runner.resources.close()
 
     def _close_client(self, client: Client) -> None:
@@ -407,24 +415,36 @@ class ContinuousSite:
         self._runner.restore_limited_blocks()
 
     def _start_update(self) -> None:
+        progress = self._runner.progress
+        policy = read_policy(progress.session.client.directory)
+        metrics = self._metrics.select_values(policy.min_example_count)
         try:
-            self._runner.progress.start_update(self.example_counts, self._metrics)
+            progress.start_update(self.example_counts, metrics)
         except (KeyboardInterrupt, SystemExit):  # a repeated SIGINT; the upload may have started
             self._is_consistent = False
             raise
-        self._metrics = {}
+        self._metrics.clear_values()
 
     def _merge_version(self) -> None:
         self._is_consistent = False
         self._runner.reset_limits()
-        if self._ranks.run_on_owner(lambda: self._merger.prepare_merge()) is not None:
-            self._load_version()
+        try:
+            if self._ranks.run_on_owner(lambda: self._merger.prepare_merge()) is not None:
+                self._load_version()
+        finally:
+            self._finish_merge()
         self._is_consistent = True
+
+    def _finish_merge(self) -> None:
+        if self._ranks.is_owner:
+            self._runner.progress.finish_merge()
 
     def _load_version(self) -> None:
         runner = self._runner
         runner.start_round()
         self.base_version, self.frozen_blocks = runner.base_version, runner.frozen_blocks
+        if self._on_version or self._requests.has_callback:  # the module's training is overwritten
+            self._finish_merge()
         self._requests.answer_requests(self._load_whole_version)
         if self._on_version:
             with preserve_training_state(self._model):
@@ -434,9 +454,14 @@ class ContinuousSite:
                     self._on_version(self)
             self._holds_whole_version = False
         runner.load_values(lambda: runner.progress.load_base(with_progress=True))
-        if self.is_finished:  # the exit saves the merged progress, for a resumed study
-            self._load_whole_version()
         runner.modes.record_load()
+
+    @use_training_mode
+    def _load_final_version(self) -> None:
+        """Call it in the program's optimizer modes. The exit saves the merged progress."""
+        if self.is_finished:
+            self._load_whole_version()
+            self._runner.modes.record_version()
 
     def _load_whole_version(self) -> None:
         self._runner.load_values(lambda: self._runner.progress.load_base(with_progress=False))

@@ -158,6 +158,7 @@ def _run_rounds(
         runner.constants.verify_tensors(is_last=True)
         _load_version(runner, None)
         requests.answer_requests(reload_base, is_last=True)
+        runner.modes.record_version()
 
 
 @termination.defer_exit()
@@ -197,6 +198,7 @@ class TrainingRound:
         self._limit_edits = EditLog(runner.model)
         self._steps = RoundSteps(runner)
         runner.modes.record_load()
+        runner.modes.record_version()
         self._held = HeldRestore(runner, self._steps)
         if runner.ranks.host_copy:
             runner.ranks.host_copy.edit_logs = [self._limit_edits, self._held.edit_log]
@@ -218,7 +220,8 @@ class TrainingRound:
     @property
     def is_paused(self) -> bool:
         """Whether the operator had paused the rounds when this one started."""
-        return self._ranks.run_on_owner(lambda: self._info.status.is_paused)
+        status = self._ranks.run_on_owner(lambda: self._info.status)
+        return status.is_paused and not status.is_finished
 
     @property
     def limited_blocks(self) -> frozenset[str]:
@@ -265,6 +268,7 @@ class TrainingRound:
         due_blocks = self._ranks.run_on_owner(count_step)
         self._steps.stepped_paths.clear()
         self._limit_edits.record_step()
+        self._held.overwrites.finish_step()
         if due_blocks:
             with runner.modes.enter_load_modes(self._ranks):
                 self._held.restore_blocks(due_blocks)  # a scaler may have skipped every step
@@ -304,7 +308,8 @@ class TrainingRound:
                 ranks.gather_state()
                 ranks.run_on_owner(lambda: self._validate_submit(step_count))
                 self._runner.constants.verify_tensors()
-                self._runner.restore_limited_blocks()
+                with self._held.overwrites.follow_write():
+                    self._runner.restore_limited_blocks()
                 self._held.restore_blocks()
                 self.declared_counts = ranks.run_and_broadcast(submit_update)
         finally:
@@ -421,14 +426,19 @@ class TrainingRound:
             self._has_offered_training = self._has_completed_submit = True
             return
         omitted, submission = progress.build_omitted_progress(update.parameter_blocks), None
-        with log_refusal(self.base_version):
+        with log_refusal(self.base_version) as refusal:
             submission = self._write_update(update, omitted)
             submission.wait_until_accepted(session.timeout)
             upload_seconds = time.monotonic() - started_at
             self._timer.record_upload(upload_seconds, self._info, submission.size_ratios)
             self._submission, self._has_completed_submit = submission, True
             return
-        if submission:  # otherwise it was never sent, and the earlier progress remains valid
+        if refusal.is_study_finished:  # a resumed study takes the training
+            record = self._describe_training(update.parameter_blocks, update.step_count)
+            unsent = self._read_module(record, is_copied=True)
+            progress.saved = add_omitted_blocks(unsent, omitted, session.binding.schema)
+            self._has_completed_submit, session.pending_submissions = True, []
+        elif submission:  # otherwise it was never sent, and the earlier progress remains valid
             log_drop(record.blocks & update.parameter_blocks, REFUSAL_REASON)
             self._has_upload, progress.saved, session.pending_submissions = False, omitted, []
         self._has_offered_training = True
@@ -508,7 +518,8 @@ class TrainingRound:
         if session.privacy:
             session.privacy.guard.verify_tensors()
         limiter.release_edited_blocks(self._limit_edits, self._steps.stepped_paths)
-        limiter.restore_blocks()
+        with self._held.overwrites.follow_write():
+            limiter.restore_blocks()
         self._held.restore_locally()
         session.revert_check.verify(session.binding)
         schema, record = session.binding.schema, progress.record

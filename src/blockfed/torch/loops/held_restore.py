@@ -20,6 +20,7 @@ from blockfed.model.schema import TensorKind, format_names
 from blockfed.site.updates.changes import ChangeKind, classify_change
 from blockfed.site.updates.rounding import is_accumulated_rounding
 from blockfed.torch.boundaries.boundary import Boundary
+from blockfed.torch.loops.overwrite_check import OverwriteCheck
 from blockfed.torch.loops.progress import log_drop
 from blockfed.torch.loops.reload_check import ReloadCheck
 from blockfed.torch.loops.round_runner import RoundRunner
@@ -151,6 +152,8 @@ class HeldRestore:
         self.edit_log.watch_parameters(self._run_on_owner(HeldValues.list_switched_paths))
         self._start = Boundary(model)  # the module just before the first write
         self._reloads, self._correction = ReloadCheck(model), DistanceCorrection()
+        self.overwrites = OverwriteCheck(model, counter)
+        self._has_resumed = False  # before the first write, so every copy has the progress
         self._reloaded_paths: set[str] = set()  # found at a step, where ranks cannot agree
         self._optimizers: WeakSet[Optimizer] = WeakSet()
         if self._pending_blocks:
@@ -160,7 +163,8 @@ class HeldRestore:
     def resume_progress(self) -> None:
         if self.is_ignoring_steps:
             return
-        self._reloads.allows_constants |= not self.restored_blocks
+        self._has_resumed |= not self.restored_blocks
+        self._reloads.allows_constants = self._has_resumed
         self.restore_blocks(precedes_training=True)
 
     def restore_blocks(
@@ -190,6 +194,7 @@ class HeldRestore:
         if optimizer not in self._optimizers:  # replaced parameters need a new one
             self._optimizers.add(optimizer)
             self._reloads.bind_tensors()
+        self.overwrites.record_edits()
         paths = self._reloads.list_reloaded_paths()
         if self._pending_blocks or (paths and not self._ranks):
             with self._correction.record_restore(optimizer):
@@ -199,11 +204,13 @@ class HeldRestore:
 
     def record_step(self, optimizer: Optimizer) -> None:
         self._correction.undo_correction(optimizer)
+        self.overwrites.record_step(optimizer)
 
     def close(self) -> None:
         """Write and check nothing further, and free the round's base."""
         self._values, self._pending_blocks, self.restored_blocks = None, set(), set()
         self._reloads = ReloadCheck(self._model)
+        self.overwrites.close()
 
     def _verify_reloads(self) -> None:
         """If the whole module is back at its start, no other tensor can have got the progress."""
@@ -212,11 +219,12 @@ class HeldRestore:
             self._write_blocks(set(self.restored_blocks), precedes_training=True)
             return
         paths = self._reloads.select_certain_paths(paths | self._reloaded_paths)
+        paths |= self.overwrites.list_overwritten_paths()
         if self._ranks:
             paths = paths.union(*self._ranks.gather_objects(paths))
         if paths:
             raise ConfigurationError(
-                f"the program reloaded {format_names(paths)} from a copy that lacks their "
+                f"the program overwrote {format_names(paths)} with values that may lack their "
                 f"uncounted training, so nothing is sent; {REMEDY}"
             )
 
@@ -241,6 +249,8 @@ class HeldRestore:
                     self._ranks.broadcast_state(paths)
             self._run_on_owner(lambda x: x.record_write(blocks))
             self._reloads.watch_tensors(starts)
+            if not self._has_resumed:
+                self.overwrites.watch_tensors(starts)
         self._pending_blocks -= blocks
 
     def _run_on_owner(self, function: Callable[[HeldValues], Result]) -> Result:

@@ -1,10 +1,12 @@
 """Keeps each version's private blocks, and loads the versions whose evaluation is requested."""
 
+import contextlib
 import copy
 import logging
 from collections.abc import Callable, Mapping
 from dataclasses import replace
 from functools import partial
+from pathlib import Path
 from typing import Any, SupportsFloat
 
 from safetensors.torch import load_file
@@ -22,6 +24,7 @@ from blockfed.torch.boundaries.storage import save_tensors
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.loops.session import SiteSession, convert_metrics, log_save_errors
 from blockfed.torch.module.evaluation_state import preserve_training_state
+from blockfed.torch.optim.schedule_free import enter_averaged_values, list_switches
 from blockfed.torch.optim.weight_copies import copy_tensors
 from blockfed.torch.termination import termination
 
@@ -56,12 +59,15 @@ class RequestRunner:
         self._request: tuple[RequestedEvaluation, Version, dict[str, Tensor]] | None = None
         self._current_values: dict[str, Tensor] = {}  # of the private blocks, while replaced
 
+    @property
+    def has_callback(self) -> bool:
+        return self._callback is not None
+
     @termination.defer_exit()
     def answer_requests(self, load_base: Callable[[], None], is_last: bool = False) -> None:
         """Call it with each new base, which `load_base` loads whole on every rank."""
         runner, ranks = self._runner, self._runner.ranks
-        if ranks.is_owner:
-            self._keep_private_blocks()
+        self._keep_private_blocks()
         is_blocking = is_last or runner.is_finished or not self._queue  # or the first version
         while self._callback:
             with termination.defer_exit(not ranks.is_owner):
@@ -75,23 +81,47 @@ class RequestRunner:
                     runner.load_values(self._load_request)
                     with termination.defer_exit(False):
                         self._callback(version := RequestedVersion(number))
+                runner.load_values(partial(self._finish_request, version))
             except BaseException:  # the other ranks may be anywhere
                 if ranks.is_owner:
                     self._write_private_blocks(self._current_values)
                 raise
-            runner.load_values(partial(self._finish_request, version))
+            if ranks.is_owner:  # only now does the boundary have the current private blocks again
+                runner.progress.session.has_left_boundary = False
             load_base()
+
+    def _keep_private_blocks(self) -> None:
+        """They are kept as an evaluation sees them: a schedule-free optimizer's averages."""
+        runner, ranks = self._runner, self._runner.ranks
+        if not (names := ranks.run_on_owner(self._list_unkept_names)):
+            return
+        paths = runner.boundary.private_paths
+        parameters: list[Tensor] = [x for k, x in runner.model.named_parameters() if k in paths]
+        ids = set(map(id, parameters))
+        with contextlib.ExitStack() as stack:
+            if any(switch.get_parameter_mode(ids) for switch in list_switches(ids)):
+                stack.callback(ranks.gather_named_tensors, names)
+                stack.enter_context(enter_averaged_values(runner.model, parameters))
+                ranks.gather_named_tensors(names)
+            if ranks.is_owner:
+                self._save_private_blocks()
 
     # The remaining methods run on the rank that owns the client.
 
-    def _keep_private_blocks(self) -> None:
+    def _get_private_path(self) -> Path:
+        progress = self._runner.progress
+        return get_private_path(progress.session.client.directory, progress.base.id)
+
+    def _list_unkept_names(self) -> list[str] | None:
+        names = list(self._runner.progress.session.binding.private_tensors)
+        return names if names and not self._get_private_path().exists() else None
+
+    def _save_private_blocks(self) -> None:
         session: SiteSession = self._runner.progress.session
-        path = get_private_path(session.client.directory, self._runner.progress.base.id)
-        if (tensors := session.binding.private_tensors) and not path.exists():
-            with log_save_errors("the private blocks of this version were not kept"):
-                create_directory(path.parent)
-                save_tensors(path, tensors)
-            run_in_background(session.client.prune_private_versions)
+        with log_save_errors("the private blocks of this version were not kept"):
+            create_directory((path := self._get_private_path()).parent)
+            save_tensors(path, session.binding.private_tensors)
+        run_in_background(session.client.prune_private_versions)
 
     def _take_request(self, is_blocking: bool) -> None:
         session: SiteSession = self._runner.progress.session
@@ -132,7 +162,6 @@ class RequestRunner:
         session, reports = self._runner.progress.session, answer._reports or ()
         request, version = self._request[0], replace(self._request[1], tensors={})
         self._write_private_blocks(self._current_values)
-        session.has_left_boundary = False
         self._request, self._current_values, answer._reports = None, {}, None
 
         def send_reports() -> None:

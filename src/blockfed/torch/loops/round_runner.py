@@ -13,6 +13,7 @@ from blockfed.site.client import Client
 from blockfed.site.error_reports import job_errors
 from blockfed.torch.boundaries.boundary import Boundary, find_frozen_base_paths, find_private_paths
 from blockfed.torch.boundaries.optimizer_modes import OptimizerModes
+from blockfed.torch.boundaries.outside_steps import outside_steps
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.loops.constant_guard import ConstantGuard
 from blockfed.torch.loops.limits import IterateCopies
@@ -81,6 +82,7 @@ class RoundRunner(Generic[Progress]):
             selector = resources.enter_context(contextlib.closing(BlockSelector()))
             session = SiteSession(ranks.module, client, selector, timeout)
             resources.callback(session.revert_check.close)
+            resources.enter_context(outside_steps.ignore_steps(self.model))
             session.revert_check.exclude_tensors(session.binding, unchecked_tensors)
             resources.enter_context(session.progress_store.track_job())
             self.progress = create_progress(session)
@@ -127,10 +129,13 @@ class RoundRunner(Generic[Progress]):
 
     def load_values(self, write_module: Callable[[], None]) -> None:
         """Give every rank what `write_module` writes on the owner. That is a boundary."""
+        if self.ranks.host_copy:
+            self.ranks.host_copy.mark_averaged_buffers()
         self.constants.load_values(write_module)
         self.boundary.record_state()
 
     def finish_step(self) -> None:
+        self.constants.finish_step()
         self._private_saver.record_boundary()
         self.record_boundary()
 
@@ -162,6 +167,7 @@ class RoundRunner(Generic[Progress]):
         if self.limited_blocks:
             paths = self.ranks.run_and_broadcast(lambda: self.progress.limiter.restore_blocks())
             self._iterates.restore_iterates(paths)
+            self.modes.record_iterates()
 
     def reset_limits(self) -> None:
         self.limited_blocks, self._iterates = frozenset(), IterateCopies(self.model)

@@ -24,7 +24,8 @@ CARRY_FACTOR = 0.5  # of the training after a snapshot, when it moves to the nex
 REFUSAL_REASON = "the update was refused"
 
 BlockExamples = Mapping[str, dict[str, int]]  # by block, and by the keys of `example_counts`
-# None if there is no update, or if another client has received its outcome.
+# None if there is no update, if the study's end has refused it, or if another client has received
+# its outcome.
 FinalOutcome = Outcome | Literal["refused"] | None
 
 

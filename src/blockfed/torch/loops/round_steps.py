@@ -23,7 +23,7 @@ class RoundSteps(StepCounter):
 
     def __init__(self, runner: RoundRunner[SiteProgress]) -> None:
         self._runner, self._ranks = runner, runner.ranks
-        self._has_finish_step = self._has_requested_copy = False
+        self._has_finish_step = self._has_requested_copy = self._has_submit = False
         self._thread_id, self._step_started_at = threading.get_ident(), time.monotonic()
         super().__init__(runner.model)
 
@@ -54,6 +54,7 @@ class RoundSteps(StepCounter):
     def record_submit(self) -> None:
         """Private blocks may train on, without `finish_step`."""
         self._has_finish_step = self._has_requested_copy = False
+        self._has_submit = True
         self._runner.boundary.record_state()
 
     def copy_progress(self) -> None:
@@ -70,6 +71,8 @@ class RoundSteps(StepCounter):
         if self._model is None:  # the end of the loop's body is a boundary, and no edit can follow
             return FULL_MATCH
         if not (termination.is_interrupted or self._has_requested_copy):
+            if self._has_submit:  # the program may have recalibrated its statistics since
+                boundary.record_private_buffers()
             is_match = boundary.matches_module(is_private_only=True)
             is_private = is_match and boundary.restore_values(is_private_only=True)  # only buffers
             return BoundaryMatch(is_whole=True, is_private=is_private)

@@ -15,16 +15,16 @@ from safetensors import SafetensorError
 from torch import Tensor, nn
 
 from blockfed.client.version_cache import Version
-from blockfed.errors import BlockfedError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
-from blockfed.protocol.sites import Outcome
 from blockfed.site.client import Client, Submission
 from blockfed.site.privacy.policy import TooFewExamplesError, WithdrawnUpdateError, read_policy
 from blockfed.site.submission.missing_base import UnknownOutcomeError
 from blockfed.site.submission.outbox import CorruptOutboxError
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.updates.frozen_statistics import validate_frozen_statistics
+from blockfed.torch.boundaries.outside_steps import outside_steps
 from blockfed.torch.boundaries.private_history import PrivateHistory
 from blockfed.torch.boundaries.storage import PrivateStore
 from blockfed.torch.declarations.declaration import (
@@ -34,6 +34,7 @@ from blockfed.torch.declarations.declaration import (
 )
 from blockfed.torch.declarations.evidence import ReferenceReader
 from blockfed.torch.loops.progress import ProgressStore, SavedProgress
+from blockfed.torch.loops.round_state import FinalOutcome
 from blockfed.torch.module.binding import Arrays, ModelBinding, ModelMismatchError
 from blockfed.torch.module.evaluation_state import enter_training_mode
 from blockfed.torch.module.frozen_base import load_frozen_base
@@ -46,17 +47,10 @@ from blockfed.torch.stale_weights.revert_check import RevertCheck
 from blockfed.torch.tensors.arrays import convert_to_tensor
 from blockfed.torch.tensors.quantized import UnchangedArrays
 
-CHANGED_BUFFER_WARNINGS = {  # by the buffers' kind in the schema
-    TensorKind.CONSTANT: (
-        "training changes the buffers %s, which cannot be averaged, so every load resets "
-        "them; put them in a private block, or set their values before write_initial_model"
-    ),
-    TensorKind.PARAMETER: (
-        "the federation adds the deltas of the module's buffers %s like those of parameters, so "
-        "their values can leave the sites' range; to average them, the operator must create the "
-        "federation with write_initial_model, or with these names in model.buffers"
-    ),
-}
+CONSTANT_BUFFER_MESSAGE = (
+    "training changes the buffers %s, which cannot be averaged, so every load resets them; put "
+    "them in a private block, or set their values before write_initial_model"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -304,12 +298,7 @@ class SiteSession:
         validate_process_group(self.binding.model, self._had_process_group)
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
-        for kind, message in CHANGED_BUFFER_WARNINGS.items():
-            names = self.binding.find_changed_buffers(base.tensors, kind) - self._changed_buffers
-            if names:
-                validate_frozen_statistics(names if kind is TensorKind.CONSTANT else ())
-                self._changed_buffers |= names
-                logger.warning(message, format_names(names))
+        self._validate_buffers(base)
         update = build_update(
             self.binding,
             self.selector,
@@ -338,6 +327,21 @@ class SiteSession:
                 self.client.report_evaluation(version, metrics, example_count, timeout=timeout)
         except (UpdateRefusedError, TooFewExamplesError) as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
+
+    def _validate_buffers(self, base: Version) -> None:
+        if names := self.binding.find_changed_buffers(base.tensors, TensorKind.PARAMETER):
+            raise ConfigurationError(
+                f"training changes the buffers {format_names(names)}, which the federation has as "
+                "parameters: the sum of their deltas could leave the sites' range, so nothing is "
+                "sent. To average them, the operator must create the federation with "
+                "write_initial_model, or with these names in model.buffers. If their deltas may "
+                "be added, register them as nn.Parameter(..., requires_grad=False)"
+            )
+        names = self.binding.find_changed_buffers(base.tensors, TensorKind.CONSTANT)
+        if names := names - self._changed_buffers:
+            validate_frozen_statistics(names)
+            self._changed_buffers |= names
+            logger.warning(CONSTANT_BUFFER_MESSAGE, format_names(names))
 
     def _log_omitted_blocks(self, message: str) -> None:
         blocks = self.binding.schema.blocks
@@ -368,7 +372,9 @@ class SiteSession:
                 self._private_store.path,
                 "the module's newer values are kept" if are_newer else "so does the module",
             )
-        self._private_store.restore_tensors(tensors, are_newer)
+        # With differential privacy, steps outside the loop lack the noise.
+        trained_names = set() if self.privacy else outside_steps.list_trained_names(tensors)
+        self._private_store.restore_tensors(tensors, are_newer, trained_names)
         if not are_newer:
             history.record_save(tensors.values())
 
@@ -419,9 +425,14 @@ def build_update(
     return update
 
 
-def wait_for_outcome(submission: Submission, timeout: float | None) -> Outcome | None:
-    """Log the final outcome. Returns None if the update was refused."""
-    with log_refusal(submission.base_version):
+@dataclass
+class Refusal:
+    is_study_finished: bool = False  # the update's training is valid, as if it was never sent
+
+
+def wait_for_outcome(submission: Submission, timeout: float | None) -> FinalOutcome:
+    """Log the final outcome. Returns None if only the study's end has refused the update."""
+    with log_refusal(submission.base_version) as refusal:
         outcome = submission.wait(timeout=timeout)
         logger.log(
             logging.WARNING if outcome.held_blocks else logging.INFO,
@@ -431,17 +442,19 @@ def wait_for_outcome(submission: Submission, timeout: float | None) -> Outcome |
             sorted(outcome.held_blocks),
         )
         return outcome
-    return None
+    return None if refusal.is_study_finished else "refused"
 
 
 @contextlib.contextmanager
-def log_refusal(base_version: int) -> Iterator[None]:
+def log_refusal(base_version: int) -> Iterator[Refusal]:
     """Raise only a refusal that the site alone caused, and that every round would repeat."""
+    refusal = Refusal()
     try:
-        yield
+        yield refusal
     except UpdateRefusedError as error:
         if error.reason is RefusalReason.SCHEMA_MISMATCH:
             raise
+        refusal.is_study_finished = error.reason is RefusalReason.STUDY_FINISHED
         logger.warning("the update from version %d was refused: %s", base_version, error)
     except (
         CorruptOutboxError,

@@ -143,7 +143,7 @@ class SiteProgress:
                 if is_blocking:
                     raise
             else:
-                self._outcomes[submission.update_id] = outcome or "refused"
+                self._outcomes[submission.update_id] = outcome
                 session.pending_submissions.remove(submission)
 
     def _list_usable_blocks(self) -> set[str]:

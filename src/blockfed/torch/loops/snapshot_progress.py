@@ -38,7 +38,8 @@ class SnapshotProgress(SiteProgress):
         super().__init__(session, is_claimed=True)
         self.transfer: BackgroundTransfer | None = None
         self.step_count = 0  # since the last snapshot or merge
-        self._has_merged = False  # until then, the resumed values are not in the snapshot's buffer
+        self._is_live_saved = False  # by the exit, beside a pending update
+        self._is_merging = False  # between `prepare_merge` and `finish_merge`
         self._example_counts = dict(example_counts)  # as of the last snapshot
         self._snapshot = Snapshot()
         self._snapshot_counts: dict[str, int] = {}  # by block, as of the snapshot
@@ -105,32 +106,44 @@ class SnapshotProgress(SiteProgress):
         version, info, self._outcomes[record.update_id] = transfer.result.result()
         session.prepare_load(version)
         session.revert_check.verify(session.binding)
+        has_new_version = version.number != record.base.number
+        saved = self._build_live_progress(record) if has_new_version else None
         self.base, self.info, self.transfer, self._unsent_record = version, info, None, None
         transfer.close()
-        if version.number == record.base.number:
+        if not has_new_version:
             self.limiter.start_round()
             self.limiter.examples.record_merge(record.kept_blocks, self._snapshot_counts)
             self.record = record.replace(step_count=0)  # `step_count` includes them
             return False
-        self.saved = self._build_live_progress(record)
+        self.saved = saved
         self.start_merge()
         if self._plan.drop_reason:
             self.log_dropped_steps(self._plan.drop_reason)
         self._merge_into_snapshot()
-        self.saved, self.step_count, self._has_merged = None, 0, True
+        self.saved, self.step_count, self._is_merging = None, 0, True
         return True
+
+    def finish_merge(self) -> None:
+        """Make the merged values saveable. Call it before anything but their load writes them."""
+        if not self._is_merging:
+            return
+        merged, tensors = self._merged, self.session.binding.schema.tensors
+        try:
+            merged.compute_deferred()
+        finally:  # the training in a snapshot may have counted
+            blocks = {tensors[name].block for name in (*merged.failed_names, *merged.deferred)}
+            log_drop(blocks, "their merge has failed")
+            self._unsent_record = self.record.select_blocks(self.record.blocks - blocks)
+            self._is_merging = False
 
     def load_base(self, with_progress: bool) -> None:
         session, example_counts = self.session, self.limiter.example_counts or self._example_counts
         # The site learns of a new modality only with a version, whose merge carries these blocks.
         counts = compute_block_counts(session.binding.schema, example_counts)
         session.expected_blocks = {block for block, count in counts.items() if count}
-        if not with_progress:  # that load overwrites the module's training
-            self._merged.compute_deferred()
-        self._record_merged_values()
         session.load_version(self.base, self._merged if with_progress else {})
-        self._record_merged_values()
         if with_progress:
+            self.finish_merge()
             self._merged = MergedTensors({})
             session.selector.start_round(session.binding)
 
@@ -149,9 +162,16 @@ class SnapshotProgress(SiteProgress):
                 self.log_dropped_steps("they have NaN values")
                 return
             self._save_blocks(progress)
+            self._is_live_saved = bool(progress and progress.record.update_id)
         elif self._unsent_record:  # the last merge left nothing
             self._save_blocks(None)
         self._is_saved = True
+
+    def save_unsent_update(self) -> None:
+        """After `save_module`, the study's end may have refused the update that it left out."""
+        is_unsent = self.transfer and self.transfer.is_unsent and self._is_live_saved
+        if is_unsent and self.session.progress_store.claim_progress():
+            self.save_module(reply_timeout=0)
 
     def _save_last_copy(self) -> None:
         """Save the state of the last snapshot or merge. The module may be anywhere in a step."""
@@ -248,8 +268,3 @@ class SnapshotProgress(SiteProgress):
                     carry_change(start, live, target, plan.carry_factor)
                 else:
                     self._merged.deferred[name] = start, live, plan.carry_factor
-
-    def _record_merged_values(self) -> None:
-        """A deferred tensor still has its snapshot, whose training may have counted."""
-        if self._has_merged and not self._merged.deferred:
-            self._unsent_record = self.record

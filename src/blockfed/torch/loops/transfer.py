@@ -8,7 +8,6 @@ from typing import NamedTuple
 
 from blockfed.client.background import run_in_background
 from blockfed.client.version_cache import Version
-from blockfed.protocol.sites import Outcome
 from blockfed.site.privacy.policy import TooFewExamplesError
 from blockfed.site.rounds import RoundInfo
 from blockfed.torch.loops.outbox_write import OutboxWrite
@@ -35,6 +34,7 @@ class BackgroundTransfer:
     ) -> None:
         self.update_id = record.update_id
         self.is_refused = False
+        self.is_unsent = False  # the study's end has refused it, which invalidates no training
         self.upload_seconds: float | None = None
         self.size_ratios: tuple[float, ...] = ()  # the submission's
         self.error: BaseException | None = None  # of the upload; set before `accepted`
@@ -47,6 +47,8 @@ class BackgroundTransfer:
 
     def wait_for_outbox(self, reply_timeout: float) -> bool:
         """Return False if the update was not refused, but will never be sent."""
+        if self._write and self.is_unsent:
+            return False
         if self._write and (submission := self._write.wait_until_done(reply_timeout)):
             self.update_id = submission.update_id
         elif self._write:
@@ -67,19 +69,22 @@ class BackgroundTransfer:
                 del self._write.result
 
     def _send_update(self) -> TransferResult:
-        started_at, outcome = time.monotonic(), None
+        started_at = time.monotonic()
+        outcome: FinalOutcome = None
         try:
             if self._write:  # otherwise no block has trained
-                with log_refusal(self._base_number):
+                with log_refusal(self._base_number) as refusal:
                     submission = self._write.result.result()
                     self.size_ratios = submission.size_ratios
                     submission.wait_until_accepted()
                     self.upload_seconds = time.monotonic() - started_at
                     self.accepted.set()
                     outcome = wait_for_outcome(submission, None)
+                    refusal.is_study_finished = outcome is None
                 # A short update never left the site, so its blocks are kept like held ones.
                 is_short = isinstance(self._write.result.exception(), TooFewExamplesError)
-                self.is_refused = outcome is None and not is_short
+                self.is_unsent = refusal.is_study_finished
+                self.is_refused = outcome in (None, "refused") and not (is_short or self.is_unsent)
         except BaseException as error:
             self.error = error
             raise
@@ -93,10 +98,10 @@ class BackgroundTransfer:
         for submission in self._resumed_submissions:
             result = wait_for_outcome(submission, None)
             if submission.update_id == self.update_id:
-                after, outcome, self.is_refused = self._base_number, result, result is None
+                after, outcome, self.is_refused = self._base_number, result, result == "refused"
         return self._fetch_version(after, outcome)
 
-    def _fetch_version(self, after: int | None, outcome: Outcome | None) -> TransferResult:
+    def _fetch_version(self, after: int | None, outcome: FinalOutcome) -> TransferResult:
         version = self._session.fetch_version(after, None)
         info = self._session.client.get_round_info()
         return TransferResult(version, info, "refused" if self.is_refused else outcome)

@@ -9,7 +9,7 @@ import torch
 from torch import Tensor, nn
 
 from blockfed.torch.module.statistics import get_requested_mode
-from blockfed.torch.optim.schedule_free import enter_evaluation_modes
+from blockfed.torch.optim.schedule_free import enter_modes
 
 Item = TypeVar("Item")
 Method = TypeVar("Method", bound=Callable[..., Any])
@@ -73,7 +73,7 @@ def preserve_training_state(model: nn.Module) -> Iterator[None]:
     modes = [(module, get_requested_mode(module)) for module in model.modules()]
     buffers = [(module, *item) for module, _ in modes for item in module._buffers.items()]
     try:
-        with enter_evaluation_modes(model):
+        with enter_modes(model, False, set(map(id, model.parameters()))):
             yield
     finally:
         for module, _ in modes:

@@ -19,6 +19,8 @@ from blockfed.torch.optim.steps import (
     report_mode_switch,
     report_outer_step,
 )
+from blockfed.torch.tensors.arrays import get_local_values
+from blockfed.torch.tensors.checksums import ChecksumReader, Checksums
 from blockfed.torch.termination import termination
 
 # Of the optimizers that have iterates. None stands for one without modes.
@@ -34,10 +36,32 @@ class ModeSwitch:
         self.get_owner: Callable[[], Any] = weakref.ref(owner)
         self.is_switching = False
         self._opposite_ids: set[int] = set()  # of parameters that are not in `get_mode()`
+        self._version_ids: set[int] = set()  # of the parameters that had a whole version
+        self._version_checksums: Checksums | None = None
         _wrap_methods(owner.__class__, is_wrapper=owner is not optimizer)
 
     def get_mode(self) -> bool:
         return bool(self._list_options()[0]["train_mode"])
+
+    def get_parameter_mode(self, parameter_ids: Collection[int]) -> bool:
+        """Return the mode of parameters that are all in the same one."""
+        return self.get_mode() == self._opposite_ids.isdisjoint(parameter_ids)
+
+    def record_version(self, parameter_ids: Collection[int]) -> None:
+        """Those parameters hold a whole version. Until they change, `eval` does not move them."""
+        self._version_ids = set(map(id, list_parameters(self.get_optimizer()))) & set(parameter_ids)
+        self._version_checksums = ChecksumReader().compute_checksums(self._list_version_values())
+
+    def request_mode(self, mode: bool) -> None:
+        """The program has called `train` or `eval`."""
+        checksums, ids = self._version_checksums, self._version_ids
+        is_kept = (
+            not mode
+            and checksums
+            and self.get_parameter_mode(ids)
+            and ChecksumReader().matches_tensors(checksums, self._list_version_values())
+        )
+        self.set_mode(mode, ids if is_kept else ())
 
     def set_mode(self, mode: bool, opposite_ids: Collection[int] = ()) -> None:
         """Put the parameters with `opposite_ids` into the other mode, and the rest into `mode`."""
@@ -83,22 +107,48 @@ class ModeSwitch:
                 options["train_mode"] = not mode
             getattr(type(owner := self.get_owner()), "train" if mode else "eval")(owner)
 
+    def _list_version_values(self) -> list[Tensor]:
+        parameters = list_parameters(self.get_optimizer())
+        return [get_local_values(x) for x in parameters if id(x) in self._version_ids]
+
     def _list_options(self) -> list[dict[str, Any]]:
         """Return the dictionaries that have the key `train_mode`."""
         owner = self.get_owner()
         return owner.param_groups if owner is self.get_optimizer() else [vars(owner)]
 
 
+def list_switches(parameter_ids: Collection[int]) -> list[ModeSwitch]:
+    """Return those of the optimizers that have an iterate of one of those parameters."""
+    return [
+        switch
+        for optimizer in list_optimizers()
+        if any(id(parameter) in parameter_ids for parameter, _ in list_iterates(optimizer))
+        if (switch := find_switch(optimizer))
+    ]
+
+
 @contextlib.contextmanager
-def enter_evaluation_modes(model: nn.Module) -> Iterator[None]:
-    """Put the schedule-free optimizers of `model` into evaluation mode, and restore their modes."""
-    ids = set(map(id, model.parameters()))
+def enter_modes(model: nn.Module, mode: bool, parameter_ids: Collection[int]) -> Iterator[None]:
+    """Put those parameters of `model` into `mode`, if they have iterates, and then back."""
     with contextlib.ExitStack() as stack:
-        for optimizer in list_optimizers():
-            has_iterate = any(id(parameter) in ids for parameter, _ in list_iterates(optimizer))
-            if has_iterate and (switch := find_switch(optimizer)):
-                stack.enter_context(switch.enter_mode(model, False, ids))
+        for switch in list_switches(parameter_ids):
+            stack.enter_context(switch.enter_mode(model, mode, parameter_ids))
         yield
+
+
+@contextlib.contextmanager
+def enter_averaged_values(model: nn.Module, parameters: list[Tensor]) -> Iterator[None]:
+    """The body reads `parameters` in evaluation mode. Afterwards they have their former bits."""
+    values = list(map(get_local_values, parameters))
+    copies = [x.to("cpu", copy=True) for x in values]
+    with report_mode_switch(parameters):
+        try:
+            with enter_modes(model, False, set(map(id, parameters))):
+                yield
+        finally:
+            with allow_changes(model):
+                for target, source in zip(values, copies, strict=True):
+                    target.copy_(source)
 
 
 def wrap_optimizers() -> None:
@@ -148,7 +198,7 @@ def _wrap_switch(method: Callable[..., Any], mode: bool) -> Callable[..., Any]:
         for optimizer, switch in list(_switches.items()):
             is_own = switch and optimizer.state is owner.state and switch.get_owner()
             if is_own and switch and not switch.is_switching:
-                return switch.set_mode(mode)
+                return switch.request_mode(mode)
         return method(owner)
 
     return switch_mode

@@ -25,6 +25,7 @@ _hooks: WeakKeyDictionary[nn.Module, OrderedDict[int, LoadHook]] = WeakKeyDictio
 _averages: WeakKeyDictionary[nn.Module, WeakSet[nn.Module]] = WeakKeyDictionary()
 # Of the tensors that linked averages follow, when those last restarted.
 _restart_checksums: Any = WeakTensorKeyDictionary()
+_registered_copies: WeakKeyDictionary[object, list[WeightCopy]] = WeakKeyDictionary()
 
 
 def register_load_hook(module: nn.Module, hook: LoadHook) -> RemovableHandle:
@@ -38,6 +39,11 @@ def register_load_hook(module: nn.Module, hook: LoadHook) -> RemovableHandle:
     handle = RemovableHandle(hooks)
     hooks[handle.id] = hook
     return handle
+
+
+def register_copies(owner: object, copies: list[WeightCopy]) -> None:
+    """Each write updates the current entries of `copies`, for as long as `owner` exists."""
+    _registered_copies[owner] = copies
 
 
 def link_average(module: nn.Module, average: nn.Module) -> None:
@@ -68,6 +74,7 @@ class TensorWriter:
             for name, tensor in _get_named_tensors(module).items():
                 self._hooks[id(tensor)] += [partial(hook, name) for hook in hooks.values()]
         copies = list(find_optimizer_copies(model, with_master_weights=not has_load_hook(model)))
+        copies += [copy for entries in list(_registered_copies.values()) for copy in entries]
         averages = list(_find_average_copies())
         self._averaged_ids = {id(copy.parameter) for copy in averages}
         tensor_ids = set(map(id, _get_named_tensors(model).values()))
@@ -87,6 +94,7 @@ class TensorWriter:
         # An expanded tensor has stride 0 and refuses a write to its repeated elements.
         index = tuple(slice(None if stride else 1) for stride in target.stride())
         target[index].copy_(source[index])
+        torch.clear_autocast_cache()  # an enclosing autocast block has casts of the old values
         # Computed first, so that a copy is shifted once even if a hook shifts it too.
         results = [
             copy.values + copy.select_elements(change)

@@ -33,6 +33,7 @@ class HostCopy:
         self._model = model
         self._tensors: dict[str, Tensor] = {}
         self._versions: dict[str, int] = {}  # of `_tensors`, when they last equaled the model's
+        self._averaged_names: set[str] = set()  # of the buffers that differ between the ranks
         self.boundary_count = 0  # the caller counts them
         self.edit_logs: list[EditLog] = []  # in the same order on every rank
         discover_optimizers()
@@ -91,6 +92,11 @@ class HostCopy:
             return NO_MATCH
         return match
 
+    def mark_averaged_buffers(self) -> None:
+        """Make the next scatter give every rank the buffers' means, which are saved and sent."""
+        self._versions |= dict.fromkeys(self._averaged_names, -1)
+        self._averaged_names = set()
+
     @torch.no_grad()
     def scatter_changes(self) -> None:
         """Copy each tensor that was written in `module` to the model, in place."""
@@ -142,6 +148,9 @@ class HostCopy:
                 stored = nn.Parameter(stored, requires_grad=False)
         stored.requires_grad_(False).copy_(value).requires_grad_(original.requires_grad)
         self._tensors[name], self._versions[name] = stored, stored._version
+        is_buffer = not (isinstance(original, nn.Parameter) or is_sharded_tensor(original))
+        if is_buffer and not torch.equal(stored, original.detach().cpu()):
+            self._averaged_names.add(name)
         placements = getattr(original, "placements", ())
         if all(placement.is_replicate() or placement.is_shard(0) for placement in placements):
             _trained_tensors[stored] = original

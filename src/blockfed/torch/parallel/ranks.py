@@ -145,6 +145,10 @@ class RankGroup:
             self.host_copy.gather_tensors()
         self.gather_inputs()
 
+    def gather_named_tensors(self, schema_names: Collection[str]) -> None:
+        if self.host_copy:
+            self.host_copy.gather_named_tensors(schema_names)
+
     def gather_inputs(self) -> None:
         if self._recorder:
             records = self.gather_objects(self._recorder.build_record())

@@ -3,6 +3,7 @@
 import ctypes
 from collections import defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import torch
 import xxhash
@@ -11,7 +12,10 @@ from torch import Tensor
 GROUP_COUNT = 16  # each takes two operations, and a temporary of this fraction of the tensors
 COLUMN_COUNT = 1021  # a prime, so that a permutation of rows moves words to other columns
 
-Checksums = list[int | Tensor]
+
+class Checksums(NamedTuple):
+    values: list[int | Tensor]
+    devices: list[torch.device | None]  # of each tensor; None is the host, which has another hash
 
 
 class ChecksumReader:
@@ -22,30 +26,44 @@ class ChecksumReader:
         self._groups: list[list[Tensor]] = []
 
     def compute_checksums(self, tensors: Iterable[Tensor]) -> Checksums:
-        checksums: Checksums = []
-        device_tensors = []
-        for tensor in tensors:
-            if tensor.is_cpu:
-                checksums.append(_hash_host_tensor(tensor))
-            else:
-                device_tensors.append(tensor)
-        for views in self._get_groups(device_tensors):
-            checksums.append(torch.cat(views).view(torch.int64).view(-1, COLUMN_COUNT).sum(0))
-        return checksums
+        tensors = list(tensors)
+        return self._compute_as_on(tensors, _list_devices(tensors))
 
-    def _get_groups(self, tensors: list[Tensor]) -> list[list[Tensor]]:
-        layout = [(x.data_ptr(), x.numel(), x.dtype) for x in tensors]
-        if layout != self._layout:
-            vectors = list(map(_flatten_tensor, tensors))
-            self._groups = [x for group in group_by_type(vectors) for x in _split_evenly(group)]
+    def matches_tensors(self, expected: Checksums, tensors: Iterable[Tensor]) -> bool:
+        """Return whether `tensors` have the bits of `expected`, also after a move."""
+        tensors, reader = list(tensors), self
+        if len(tensors) != len(expected.devices):
+            return False
+        if _list_devices(tensors) != expected.devices:
+            tensors, reader = [tensor.detach().cpu() for tensor in tensors], ChecksumReader()
+        return are_checksums_equal(expected, reader._compute_as_on(tensors, expected.devices))
+
+    def _compute_as_on(
+        self, tensors: list[Tensor], devices: list[torch.device | None]
+    ) -> Checksums:
+        values: list[int | Tensor] = []
+        groups = defaultdict(list)
+        for tensor, device in zip(tensors, devices, strict=True):
+            if device is None:
+                values.append(_hash_host_tensor(tensor))
+            else:
+                groups[device, tensor.dtype].append(tensor)
+        for views in self._get_groups(list(groups.values())):
+            values.append(torch.cat(views).view(torch.int64).view(-1, COLUMN_COUNT).sum(0))
+        return Checksums(values, devices)
+
+    def _get_groups(self, tensor_groups: list[list[Tensor]]) -> list[list[Tensor]]:
+        if _describe_layout(tensor_groups) != self._layout:
+            vectors = [list(map(_flatten_tensor, group)) for group in tensor_groups]
+            self._groups = [x for group in vectors for x in _split_evenly(group)]
             # A vector that is a copy has another address, so the next call replaces it.
-            self._layout = [(x.data_ptr(), x.numel(), x.dtype) for x in vectors]
+            self._layout = _describe_layout(vectors)
         return self._groups
 
 
 def are_checksums_equal(first: Checksums, second: Checksums) -> bool:
     first_values, second_values = (
-        [x if isinstance(x, int) else x.tolist() for x in checksums]
+        [x if isinstance(x, int) else x.tolist() for x in checksums.values]
         for checksums in (first, second)
     )
     return first_values == second_values
@@ -57,6 +75,14 @@ def group_by_type(tensors: Iterable[Tensor]) -> list[list[Tensor]]:
     for tensor in tensors:
         groups[tensor.device, tensor.dtype].append(tensor)
     return list(groups.values())
+
+
+def _list_devices(tensors: list[Tensor]) -> list[torch.device | None]:
+    return [None if tensor.is_cpu else tensor.device for tensor in tensors]
+
+
+def _describe_layout(groups: list[list[Tensor]]) -> object:
+    return [(x.data_ptr(), x.numel(), x.dtype) for group in groups for x in group]
 
 
 def _hash_host_tensor(tensor: Tensor) -> int:

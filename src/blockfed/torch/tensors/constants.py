@@ -61,7 +61,10 @@ class ConstantCheck:
             if fingerprint == record.fingerprint and not is_suspect:
                 continue
             checksums = _compute_checksums(parts)
-            if are_checksums_equal(checksums, record.checksums) or self._accept_drift(name, tensor):
+            is_equal = are_checksums_equal(checksums, record.checksums)
+            if checksums.devices != record.checksums.devices:
+                is_equal = ChecksumReader().matches_tensors(record.checksums, parts)
+            if is_equal or self._accept_drift(name, tensor):
                 record.checksums, record.fingerprint = checksums, fingerprint
             else:
                 record.fingerprint = None

@@ -11,7 +11,8 @@ import torch
 from torch import Tensor
 
 from blockfed.client.background import run_in_background
-from blockfed.torch.tensors.arrays import compute_checksum, synchronize_devices
+from blockfed.torch.tensors.arrays import synchronize_devices
+from blockfed.torch.tensors.checksums import ChecksumReader, Checksums
 
 ALIGNMENT_BYTES = 64
 CHUNK_ELEMENT_COUNT = 1 << 21
@@ -25,18 +26,18 @@ class Snapshot:
 
     def __init__(self) -> None:
         self.tensors: dict[str, Tensor] = {}
-        self._checksums: dict[str, Tensor] = {}  # of the frozen tensors on accelerators
+        self._checksums: dict[str, Checksums] = {}  # of the frozen tensors on accelerators
         self._buffer = torch.empty(0, dtype=torch.uint8, device="cpu")
 
     def capture_tensors(self, sources: Mapping[str, Tensor]) -> None:
         self.allocate_tensors(sources)
         self.write_tensors(sources)
         self._checksums = {
-            name: compute_checksum(source)
+            name: ChecksumReader().compute_checksums([source])
             for name, source in sources.items()
             if not (source.is_cpu or source.requires_grad)
         }
-        synchronize_devices(self._checksums.values())
+        synchronize_devices(sources[name] for name in self._checksums)
 
     def allocate_tensors(self, sources: Mapping[str, Tensor]) -> None:
         """Replace `tensors` with uninitialized ones, with the shapes and dtypes of `sources`."""
@@ -70,7 +71,11 @@ class Snapshot:
 
     def is_frozen(self, name: str, live: Tensor) -> bool:
         """Return whether `live` is known to equal its copy, without moving it to the host."""
-        return name in self._checksums and int(self._checksums[name]) == int(compute_checksum(live))
+        checksums = self._checksums.get(name)
+        try:
+            return checksums is not None and ChecksumReader().matches_tensors(checksums, [live])
+        except torch.OutOfMemoryError:
+            return False
 
 
 @torch.no_grad()
@@ -89,7 +94,10 @@ def carry_change(
     chunk_count = 1 + live.numel() // CHUNK_ELEMENT_COUNT
     chunks = (x.chunk(chunk_count) if x.ndim else [x] for x in (start, live, snapshot, *outputs))
     for start_chunk, live_chunk, *targets in zip(*chunks, strict=True):
-        result = add_change(start_chunk, live_chunk, targets[0], factor)
+        try:
+            result = add_change(start_chunk, live_chunk, targets[0], factor)
+        except torch.OutOfMemoryError:  # the earlier chunks cannot be undone
+            result = add_change(start_chunk, live_chunk.cpu(), targets[0], factor)
         for target in targets:
             target.copy_(result)
 
@@ -104,18 +112,27 @@ class MergedTensors(UserDict[str, Tensor]):
     def __init__(self, tensors: Mapping[str, Tensor]) -> None:
         super().__init__(tensors)
         self.deferred: dict[str, tuple[Tensor, Tensor, float]] = {}  # `start`, `live` and `factor`
+        self.failed_names: set[str] = set()  # an error has left a part of their snapshots
 
     def __getitem__(self, name: str) -> Tensor:
         if name not in self.deferred:
             return self.data[name]
-        start, live, factor = self.deferred.pop(name)
-        carry_change(start, live, self.data[name], factor, result := torch.empty_like(live))
-        return result
+        try:
+            outputs = [torch.empty_like(self.deferred[name][1])]
+        except torch.OutOfMemoryError:
+            outputs = []
+        self._compute_tensor(name, *outputs)
+        return outputs[0] if outputs else self.data[name]
 
     def compute_deferred(self) -> None:
-        while self.deferred:
-            name, (start, live, factor) = self.deferred.popitem()
-            carry_change(start, live, self.data[name], factor)
+        for name in list(self.deferred):
+            self._compute_tensor(name)
+
+    def _compute_tensor(self, name: str, *outputs: Tensor) -> None:
+        self.failed_names.add(name)
+        start, live, factor = self.deferred.pop(name)
+        carry_change(start, live, self.data[name], factor, *outputs)
+        self.failed_names.remove(name)
 
 
 @torch.inference_mode(False)

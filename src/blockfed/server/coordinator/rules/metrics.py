@@ -1,13 +1,12 @@
 """The means of the sites' training metrics."""
 
-import functools
-import re
 from collections.abc import Iterable, Iterator
 
 from blockfed.aggregation.weights import average_metrics
 from blockfed.model.config import list_modalities
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
+from blockfed.model.metric_names import contains_word
 
 
 def average_training_metrics(layout: Layout, updates: Iterable[AcceptedUpdate]) -> dict[str, float]:
@@ -32,10 +31,5 @@ def _weight_metrics(
             modality_counts.setdefault(modality, count)
     largest_count = max(update.effective_counts.values())
     for name, value in update.metrics.items():
-        counts = (n for modality, n in modality_counts.items() if _contains_word(name, modality))
+        counts = (n for modality, n in modality_counts.items() if contains_word(name, modality))
         yield {name: value}, min(counts, default=largest_count)
-
-
-@functools.lru_cache(maxsize=4096)
-def _contains_word(text: str, word: str) -> bool:
-    return bool(re.search(rf"(?<![a-z0-9]){re.escape(word.lower())}(?![a-z0-9])", text.lower()))

@@ -1,0 +1,23 @@
+# Held and private training was replaced silently
+
+**Found by** independent tests of the PyTorch adapter, by a model.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| An average or a copy from the round's start replaced a held block, and 16 examples passed a threshold of 100 as 208. | Only an exact return to the version was recognized. | Without `resume_progress`, the writes between steps are summed for the 256 elements with the most progress. If most sums exceed a tenth of that progress, `submit` raises. |
+| Ctrl-C in a merge with `on_evaluation_request` lost all held progress. So did a device without memory for the merge. | The merged values became saveable only in the load that followed. | `finish_merge` runs before any callback and after any error. A merge without device memory continues on the host. |
+| `study finish` dropped the held progress of a site that was still training. | Every refusal counted alike. | An update that only the study's end has refused is kept like one that was never sent. |
+| A private head that was trained before joining was replaced, after a large change without a warning. | Steps were followed only after a process's first loop. | The first step outside a loop records a checksum of each parameter. Joining raises if a private one has changed since, and differs from the file. |
+| A schedule-free private weight of 50.5 resumed as 55.45. | The file had no mode. | Its metadata has the mode, and the restore converts. Sharded parameters raise instead. |
+| `update_bn` between `submit` and `break` was undone. | The exit restored the boundary's buffers. | After `submit`, `break` is a boundary for private buffers. |
+| After `model extend`, a warning advised replacing trained private blocks with their initial values. | One digest covered all initial parameters. | The metadata has a checksum for each. An older file's digest is compared with the tensors that it has. |
+| A rank's death in a requested evaluation saved that version's private statistics. | The exit trusted the boundary before the load that renews it had returned. | The flag is cleared after that load. |
+
+**What was rejected.** Raising for any write between steps refuses clipping, and master weights. A private parameter's `grad` is no
+evidence of training: `zero_grad` removes it, and a warm-up or a learning rate finder leaves one. A generator cannot tell `break` from an exception,
+so an exception inside `update_bn` after `submit` saves the partial statistics.
+
+**Cost.** In a held round without `resume_progress`, two reads of 256 elements of each tensor in each step, without a device synchronization. A program that rewrites
+most elements between steps, as with its own weight decay or normalization, must now call `resume_progress`. Releases up to 0.4.0 ignore the new metadata.
+
+**Test.** `tests/torch_adapter/test_replaced_training.py`, and the case `out_of_memory` in `test_device_transfers.py`.

@@ -1,0 +1,18 @@
+# Updates that undid a version, or had no training
+
+**Found by** independent tests of the PyTorch adapter, by a model.
+
+| Symptom | Cause | Fix | Test in `tests/torch_adapter/` |
+|---|---|---|---|
+| A LoRA adapter was merged into a bfloat16 base and reset. The zeroed adapter undid the previous version. | The merge was below the tolerance for an undone one. | An undone merge leaves its adapter intact, so a drift raises if a trainable matrix became zero in that round. | `test_peft_base.py` |
+| The `torch.distributed.checkpoint` recipe restored a schedule-free iterate, which undid half of another site's step. | The check compared identities, and that recipe writes in place. | Samples of 16 iterates are compared between steps. They are registered as weight copies, so each load shifts them too. | `test_replaced_training.py` |
+| A count in a buffer became -0.80. | A plain state dict does not mark buffers, so stale deltas were added. The loop only warned. | It raises. | `test_replaced_training.py` |
+| Under DeepSpeed, Adam's momentum moved an unused encoder, which was committed. | Gradients of master weights are not observed. | A block with master weights is left out if a complete record has no call of its layers. | `test_untrained_blocks.py` |
+| With `min_example_count = 20`, the ledger had one slide's exact loss. | The policy was applied to the update's count, and the metric is one step's. | A metric is omitted unless its step's count reaches the minimum. | `test_step_metrics.py` |
+
+**What was rejected.** Raising for a drift beside any edit would refuse master weights with a merged validation. The check for stale weights already
+samples every tensor, but skips `unchecked_tensors`, which is where a program that resets its adapter lists it. A mean of a metric over the steps would
+still reveal one example if a trainer repeats its last logged value.
+
+**Cost.** With a frozen base, two reads of 32 elements of each trainable matrix in each step, in one operation each. With a schedule-free optimizer, two reads of 16 samples.
+Neither synchronizes a device. A site whose batches are smaller than its `min_example_count` reports no training metrics from a continuous loop, with a warning.

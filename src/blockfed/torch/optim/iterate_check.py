@@ -1,0 +1,58 @@
+"""Finds a checkpoint that was copied into a schedule-free optimizer's existing iterates."""
+
+import torch
+from torch import Tensor
+from torch.optim.optimizer import Optimizer
+
+from blockfed.torch.optim.optimizers import WeightCopy
+from blockfed.torch.optim.weight_copies import register_copies
+from blockfed.torch.tensors.arrays import get_local_values
+
+TENSOR_COUNT = 16  # a checkpoint replaces every iterate, so the largest few suffice
+ELEMENT_COUNT = 251
+
+
+class IterateCheck:
+    """Samples of this rank's iterates, which each load shifts as it does the iterates."""
+
+    def __init__(self) -> None:
+        self._samples: list[WeightCopy] = []
+        self._has_edit: Tensor | bool = False  # reading a tensor synchronizes its device
+        register_copies(self, self._samples)
+
+    @property
+    def has_samples(self) -> bool:
+        return bool(self._samples)
+
+    @property
+    def has_edit(self) -> bool:
+        return bool(self._has_edit)
+
+    def select_samples(self, pairs: list[tuple[Tensor, Tensor]]) -> None:
+        """`pairs` has parameters with their iterates."""
+        self._samples.clear()
+        for parameter, iterate in sorted(pairs, key=lambda x: -x[0].numel())[:TENSOR_COUNT]:
+            values = get_local_values(iterate).reshape(-1)
+            stride = len(values) // ELEMENT_COUNT + 1
+            self._samples.append(WeightCopy(parameter, values[::stride].clone(), True, 0, stride))
+
+    def record_samples(self, optimizer: Optimizer) -> None:
+        for sample, values in self._read_samples(optimizer):
+            sample.copy_(values)
+
+    def compare_samples(self, optimizer: Optimizer) -> None:
+        for sample, values in self._read_samples(optimizer):
+            is_equal = torch.isclose(sample, values.to(sample), 0, 0, equal_nan=True).all()
+            self._has_edit = is_equal.logical_not() | _move_flag(self._has_edit, sample)
+
+    def _read_samples(self, optimizer: Optimizer) -> list[tuple[Tensor, Tensor]]:
+        states = ((x, optimizer.state.get(x.parameter, {})) for x in self._samples)
+        return [
+            (sample.values, sample.select_elements(get_local_values(state["z"])))
+            for sample, state in states
+            if "z" in state
+        ]
+
+
+def _move_flag(flag: Tensor | bool, target: Tensor) -> Tensor | bool:
+    return flag.to(target.device) if isinstance(flag, Tensor) else flag

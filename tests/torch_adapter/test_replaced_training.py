@@ -1,0 +1,254 @@
+"""Held progress and private blocks are kept, or a call raises before anything is lost."""
+
+import contextlib
+import copy
+import signal
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch import nn
+from torch.testing import assert_close
+
+from blockfed.errors import ConfigurationError
+from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.boundaries.storage import PrivateStore, save_tensors
+from blockfed.torch.loops.round_runner import RoundRunner
+from tests.support import wait_until
+from tests.torch_adapter import step_model
+from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, train_steps
+from tests.torch_adapter.test_loaded_version import NORM_BLOCKS, build_normalized_model
+from tests.torch_adapter.test_program_edits import (
+    COUNTS,
+    STEP_SIZE,
+    EditFederation,
+    create_model,
+    enter_round,
+    expect_error_unless,
+    run_two_rounds,
+    take_steps,
+)
+from tests.torch_adapter.test_schedule_free import (
+    PRIVATE_BLOCKS,
+    create_trainer,
+    take_weight_steps,
+    train_round,
+)
+
+
+@pytest.mark.parametrize("program", ["average", "copy", "pull"])
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_values_from_the_round_start_do_not_replace_held_training(tmp_path, program, is_resumed):
+    def train_model(is_held):
+        start = model.weight.detach().clone()
+        if program == "copy" and not is_held:
+            take_steps(model.other, 1)
+            take_steps(replica := nn.Parameter(start), 4)
+            model.weight.data.copy_(replica)
+            return
+        for _ in range(4):
+            take_steps(model.weight, 1)
+            if program == "pull" and not is_held:
+                model.weight.data.lerp_(start, 0.05)
+        if program == "average" and not is_held:
+            model.weight.data.lerp_(start, 0.5)
+
+    model = create_model(weight=(16, 16), other=(16,))
+    with expect_error_unless(is_resumed):
+        steps = run_two_rounds(tmp_path, model, train_model, is_resumed=is_resumed)
+
+        assert steps["weight"] == {"average": 6, "copy": 8, "pull": 7.5}[program]
+
+
+def test_checkpoint_in_the_existing_iterates_raises(tmp_path):
+    model, optimizer = create_trainer(20)
+    optimizer.train()
+    checkpoint = optimizer.state[model.weight]["z"].clone()
+    with (
+        EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation,
+        contextlib.closing(join_federation(model, federation.site_directory)) as loop,
+    ):
+        training_round = next(loop)
+        take_weight_steps(model, optimizer, 5)
+        training_round.submit(COUNTS)
+        federation.submit_peer_update()
+        federation.commit_steps()
+        training_round = next(loop)
+        optimizer.state[model.weight]["z"].copy_(checkpoint)
+        take_weight_steps(model, optimizer, 5)
+
+        with pytest.raises(ConfigurationError, match="has loaded its state after joining"):
+            training_round.submit(COUNTS)
+
+
+@pytest.mark.parametrize(("exit_mode", "checkpoint_mode"), [("train", "eval"), ("eval", "train")])
+def test_private_block_resumes_in_another_optimizer_mode(tmp_path, exit_mode, checkpoint_mode):
+    model, optimizer = create_trainer(200)
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        with enter_round(model, federation.site_directory) as training_round:
+            train_round(model, optimizer, 10)
+            getattr(optimizer, exit_mode)()
+            training_round.submit(COUNTS)
+        federation.commit_steps()
+        getattr(optimizer, checkpoint_mode)()
+        resumed_model, resumed_optimizer = create_trainer(0)
+        resumed_model.load_state_dict(model.state_dict())
+        resumed_optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
+
+        with enter_round(resumed_model, federation.site_directory):
+            assert_close(resumed_model.local, model.local)
+    assert not list(federation.site_directory.glob("*conflict*"))
+
+
+@pytest.mark.parametrize("is_undone", [False, True])
+def test_private_training_before_the_first_loop_is_not_replaced(federation, is_undone):
+    directory = federation.enroll_site()
+    with join_continuously(model := StepModel(), directory, step_model.COUNTS) as site:
+        train_steps(site, model, [0])
+    model = StepModel()
+    nn.init.normal_(model.local)
+    state = copy.deepcopy(model.state_dict())
+    train_step(model, 1)
+    model.zero_grad()
+    if is_undone:  # as by a learning rate finder
+        model.load_state_dict(state)
+        with join_continuously(model, directory, step_model.COUNTS):
+            assert model.local.sum() == 1
+        return
+
+    with (
+        pytest.raises(ConfigurationError, match="trained the private tensors 'local'"),
+        join_continuously(model, directory, step_model.COUNTS),
+    ):
+        pass
+
+    assert model.local[1] == state["local"][1] + 1
+    assert load_file(directory / "private.safetensors")["local"].sum() == 1
+
+
+def test_statistics_that_are_recalibrated_after_submit_outlast_break(tmp_path):
+    model = build_normalized_model()
+    with (
+        EditFederation(tmp_path, model, 1, NORM_BLOCKS) as federation,
+        enter_round(model, federation.site_directory) as training_round,
+    ):
+        take_steps(model[1].weight, 1)
+        take_steps(model[0].weight, 1)
+        training_round.submit(COUNTS)
+        torch.optim.swa_utils.update_bn([torch.full((8, 4), 5.0)], model)
+
+    saved_values = load_file(federation.site_directory / "private.safetensors")
+    assert saved_values["0.running_mean"].tolist() == model[0].running_mean.tolist() == [5] * 4
+
+
+@pytest.mark.parametrize("has_checksums", [True, False])
+def test_new_module_with_an_appended_private_block_is_no_checkpoint(tmp_path, has_checksums):
+    for names in (["head"], ["head", "ecg"], ["head", "ecg"]):
+        tensors, store = (
+            dict(create_model(**dict.fromkeys(names, (16, 16)))),
+            PrivateStore(tmp_path),
+        )
+        store.restore_tensors(tensors)
+        for tensor in tensors.values():
+            tensor.data += STEP_SIZE
+        store.save_tensors(tensors)
+        if not has_checksums and names == ["head"]:  # a file of release 0.4.0
+            metadata = store._read_metadata()
+            del metadata["blockfed.initial_checksums"]
+            save_tensors(store.path, tensors, metadata)
+
+    assert not list(tmp_path.glob("*conflict*"))
+
+
+def test_buffer_that_the_federation_has_as_a_parameter_is_not_sent(tmp_path):
+    with EditFederation(tmp_path, model := create_model(weight=(4,), usage=(4,))) as federation:
+        module = nn.Module()
+        module.weight = model.weight
+        module.register_buffer("usage", torch.ones(4))
+        with enter_round(module, federation.site_directory) as training_round:
+            take_steps(module.weight, 1)
+            module.usage *= 0.1
+
+            with pytest.raises(ConfigurationError, match=r"buffers 'usage'.* model\.buffers"):
+                training_round.submit(COUNTS)
+
+
+def read_next_job(directory):
+    with join_continuously(model := StepModel(), directory, step_model.COUNTS, timeout=TIMEOUT):
+        return model.common[:3].tolist(), model.rare[:3].tolist()
+
+
+def test_interrupt_before_the_request_check_keeps_the_merged_progress(federation):
+    model, directory = StepModel(), federation.enroll_site()
+    options = {"steps_per_round": 1, "on_evaluation_request": lambda _: None}
+    with (
+        contextlib.suppress(KeyboardInterrupt),
+        join_continuously(model, directory, step_model.COUNTS, **options) as site,
+    ):
+        train_steps(site, model, [0])
+        federation.commit_updates()
+        wait_until(lambda: site._merger.is_merge_due, TIMEOUT)
+        train_step(model, 1)
+        signal.raise_signal(signal.SIGINT)
+        site.finish_step()
+
+    assert read_next_job(directory) == ([1, 0.5, 0], [1, 1, 0])
+
+
+@pytest.mark.parametrize("ending", ["submit", "merge", "exit"])
+def test_update_that_the_study_end_refuses_is_kept_for_its_resumption(federation, request, ending):
+    model, directory = StepModel(), federation.enroll_site()
+    request.addfinalizer(lambda: federation.operator.resume_study(TIMEOUT))
+    with enter_round(model, directory) as training_round:
+        train_step(model, 0)
+        training_round.submit(step_model.COUNTS)
+    federation.commit_updates()  # holds the rare block
+
+    if ending == "submit":
+        with enter_round(model, directory) as training_round:
+            train_step(model, 1)
+            federation.operator.finish_study(TIMEOUT)
+            assert training_round.submit(step_model.COUNTS) is None
+    else:
+        options = {"steps_per_round": 1 if ending == "merge" else 100, "timeout": TIMEOUT}
+        with join_continuously(model, directory, step_model.COUNTS, **options) as site:
+            train_step(model, 1)
+            if ending == "exit":
+                site.finish_step()
+            federation.operator.finish_study(TIMEOUT)
+            if ending == "merge":
+                wait_until(lambda: site.finish_step() or site.is_finished, TIMEOUT)
+                assert not site.is_paused
+    federation.operator.resume_study(TIMEOUT)
+
+    assert read_next_job(directory)[1] == [1, 1, 0]
+
+
+def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path, monkeypatch):
+    def fail_next_load(_):
+        def load_values(runner, write_module):
+            write_module()
+            raise RuntimeError("another rank has died")
+
+        monkeypatch.setattr(RoundRunner, "load_values", load_values)
+
+    model = build_normalized_model()
+    model[0] = nn.BatchNorm1d(4, affine=False)
+    with EditFederation(tmp_path, model, 1, NORM_BLOCKS) as federation:
+        options = {"steps_per_round": 1, "on_evaluation_request": fail_next_load}
+        with (
+            pytest.raises(RuntimeError, match="has died"),
+            join_continuously(model, federation.site_directory, COUNTS, **options) as site,
+        ):
+            federation.cluster.operator.request_evaluation(0, TIMEOUT)
+            while True:
+                base_version = site.base_version
+                model(torch.randn(8, 4))
+                take_steps(model[1].weight, 1)
+                site.finish_step()
+                site.wait_for_upload()
+                federation.commit_steps()
+                wait_until(lambda x=base_version: site.finish_step() or site.base_version > x)
+
+    saved_values = load_file(federation.site_directory / "private.safetensors")
+    assert saved_values["0.num_batches_tracked"] == model[0].num_batches_tracked > 0
