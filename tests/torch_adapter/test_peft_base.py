@@ -117,7 +117,7 @@ def test_merge_below_the_rounding_error_raises_if_the_adapter_is_reset(cluster, 
         get_base_weight(model).data *= 1 + 2**-22
         nn.init.zeros_(model.base_model.model.layers[0].lora_B["default"].weight)
 
-    with pytest.raises(ChangedConstantError, match="layers.0.base_layer.weight"):
+    with pytest.raises(ChangedConstantError, match=r"layers\.0\.base_layer\.weight"):
         run_loop(cluster, site, model, merge_adapter)
 
 

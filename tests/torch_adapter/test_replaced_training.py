@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import itertools
 import signal
 
 import pytest
@@ -232,6 +233,16 @@ def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path,
 
         monkeypatch.setattr(RoundRunner, "load_values", load_values)
 
+    def train_until_request(federation, site):
+        federation.cluster.operator.request_evaluation(0, TIMEOUT)
+        for number in itertools.count(1):
+            model(torch.randn(8, 4))
+            take_steps(model[1].weight, 1)
+            site.finish_step()
+            site.wait_for_upload()
+            federation.commit_steps()
+            step_model.wait_for_merge(site, number)
+
     model = build_normalized_model()
     model[0] = nn.BatchNorm1d(4, affine=False)
     with EditFederation(tmp_path, model, 1, NORM_BLOCKS) as federation:
@@ -240,15 +251,7 @@ def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path,
             pytest.raises(RuntimeError, match="has died"),
             join_continuously(model, federation.site_directory, COUNTS, **options) as site,
         ):
-            federation.cluster.operator.request_evaluation(0, TIMEOUT)
-            while True:
-                base_version = site.base_version
-                model(torch.randn(8, 4))
-                take_steps(model[1].weight, 1)
-                site.finish_step()
-                site.wait_for_upload()
-                federation.commit_steps()
-                wait_until(lambda x=base_version: site.finish_step() or site.base_version > x)
+            train_until_request(federation, site)
 
     saved_values = load_file(federation.site_directory / "private.safetensors")
     assert saved_values["0.num_batches_tracked"] == model[0].num_batches_tracked > 0
