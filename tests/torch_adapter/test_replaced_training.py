@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import itertools
+import shutil
 import signal
 
 import pytest
@@ -177,6 +178,19 @@ def test_buffer_that_the_federation_has_as_a_parameter_is_not_sent(tmp_path):
 def read_next_job(directory):
     with join_continuously(model := StepModel(), directory, step_model.COUNTS, timeout=TIMEOUT):
         return model.common[:3].tolist(), model.rare[:3].tolist()
+
+
+def test_restored_progress_does_not_count_again(federation, tmp_path, caplog):
+    model, directory = StepModel(), federation.enroll_site()
+    with join_continuously(model, directory, step_model.COUNTS, steps_per_round=1) as site:
+        train_steps(site, model, [0, 1])  # the second step is saved
+    shutil.copytree(directory, tmp_path / "backup")
+    federation.commit_updates()
+    assert read_next_job(directory)[0] == [1, 0.5, 0]
+    federation.commit_updates()
+
+    assert read_next_job(tmp_path / "backup")[0] == [1, 0.5, 0]
+    assert "as after a restore" in caplog.text
 
 
 def test_interrupt_before_the_request_check_keeps_the_merged_progress(federation):

@@ -5,7 +5,7 @@ from typing import Annotated
 from pydantic import FiniteFloat, StrictInt
 
 from blockfed.model.evaluation import RequestedEvaluation
-from blockfed.model.record import OMIT_IF_EMPTY, Count, PositiveNumber, Record
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Count, PositiveNumber, Record
 from blockfed.protocol.rpc import Call, Role
 from blockfed.protocol.sites import POLL_SECONDS, PollSeconds
 
@@ -28,6 +28,7 @@ class RoundStatus(Record):
     ingest_seconds: FiniteFloat = 0  # that the workers need to receive every site's update
     is_finished: bool = False  # implies `is_paused`, which is all that a site of 0.3.1 reads
     evaluation_requests: Annotated[tuple[RequestedEvaluation, ...], OMIT_IF_EMPTY] = ()  # open ones
+    last_counted_base: Annotated[Count | None, OMIT_IF_NONE] = None  # of the calling site
 
 
 GET_ROUND = Call("/v1/round", {Role.SITE, Role.OPERATOR}, RoundRequest, RoundStatus)

@@ -1,5 +1,6 @@
 """Applies merge plans to the values of a site's uncounted training, on the rank with the client."""
 
+import contextlib
 import sys
 import time
 from collections.abc import Collection, Mapping
@@ -8,6 +9,7 @@ from torch import Tensor
 
 from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorKind
+from blockfed.site.privacy.egress_log import EgressLogError, read_log
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.site.submission.refused_updates import list_refused_updates
 from blockfed.torch.loops.limits import TrainingLimiter
@@ -20,6 +22,9 @@ from blockfed.torch.tensors.snapshot import add_change
 from blockfed.torch.termination import termination
 
 OUTCOME_TIMEOUT_SECONDS = 2  # for an update whose round has closed, and that may have missed it
+FOREIGN_UPDATE_REASON = (
+    "it may have counted, in an update that this directory has no record of, as after a restore"
+)
 
 
 class SiteProgress:
@@ -52,6 +57,9 @@ class SiteProgress:
         """Reduce `saved` to the part that applies to `base`, and start counting from there."""
         session, status, examples = self.session, self.info.status, self.limiter.examples
         record = self.saved.record if self.saved else ProgressRecord(base=self.base.id)
+        if session.progress_store.has_trained_blocks and self._has_foreign_update(record):
+            log_drop(record.trained_blocks.difference(record.kept_blocks), FOREIGN_UPDATE_REASON)
+            record = record.replace(trained_blocks=frozenset())
         outcome, blocks = self._outcomes.get(record.update_id), self._list_usable_blocks()
         is_pending = bool(session.pending_submissions)
         self._plan = plan = plan_merge(record, outcome, self.base, status, blocks, is_pending)
@@ -145,6 +153,18 @@ class SiteProgress:
             else:
                 self._outcomes[submission.update_id] = outcome
                 session.pending_submissions.remove(submission)
+
+    def _has_foreign_update(self, record: ProgressRecord) -> bool:
+        """Return whether a copy of the site's directory may have resumed and sent `record`."""
+        base_number = self.info.status.last_counted_base
+        if base_number is None or base_number < record.base.number:
+            return False
+        with contextlib.suppress(EgressLogError):
+            for line in read_log(self.session.client.directory):
+                declaration = line.record and line.record.declaration
+                if declaration and declaration.base.number == base_number:
+                    return False
+        return True
 
     def _list_usable_blocks(self) -> set[str]:
         """Return the trainable blocks whose parameters are all saved, with the module's shapes."""

@@ -27,6 +27,7 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
             + context.masking_hints.compute_round_fraction_bytes()
         )
         ingest_seconds = size / sum(a.balancer.ingest_bytes_per_second for a in assignments)
+    bases = context.state_store.round.parent.ledger.last_counted_bases
     return RoundStatus(
         latest_version=state.latest.number,
         seconds_to_deadline=context.schedule.deadline - get_monotonic_time(),
@@ -41,4 +42,5 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
             state.evaluation_changes.get_open_requests(state.latest.number).values()
         ),
         ingest_seconds=ingest_seconds,
+        last_counted_base=bases.get(peer.name) if peer.role is Role.SITE else None,
     )
