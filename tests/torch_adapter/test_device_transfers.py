@@ -2,10 +2,12 @@
 
 import contextlib
 import sys
+from unittest.mock import Mock
 
 import pytest
 import torch
 from torch import nn
+from torch.multiprocessing.reductions import StorageWeakRef
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, write_initial_model
@@ -14,6 +16,7 @@ from blockfed.torch.tensors.constants import ConstantCheck
 from tests.support import wait_until
 from tests.torch_adapter.device_trace import mark_tensor, trace_device
 from tests.torch_adapter.step_model import TIMEOUT
+from tests.torch_adapter.test_program_edits import enter_round
 
 CONFIG = """
 name = "transfers"
@@ -151,3 +154,27 @@ def test_move_of_an_integer_constant_is_no_change():
         assert not check.list_changes(["codes"])
         mark_tensor(model.codes, False)
         assert not check.list_changes(["codes"])
+
+
+def test_move_after_submit_releases_the_device_memory(cluster):
+    model = build_model()
+    with trace_device(model), enter_round(model, cluster.enroll_site("released")) as training_round:
+        train_steps(Mock(), model, 1)
+        training_round.submit({"all": 1})
+        references = [StorageWeakRef(parameter.untyped_storage()) for parameter in model]
+        for parameter in model:
+            parameter.data = parameter.data.cpu()
+
+        assert all(reference.expired() for reference in references)
+    cluster.close_round(TIMEOUT)
+
+
+def test_loop_keeps_its_own_state_off_the_default_device(cluster):
+    model, site_directory = build_model(), cluster.enroll_site("default")
+    with torch.device("meta"), join_continuously(model, site_directory, {"all": 1}) as site:
+        (start,) = list_values(model)
+        train_steps(site, model, 1)
+        model[0].data.clamp_(max=start)  # an edit, which the check for stale weights examines
+        train_steps(site, model, 1)
+
+    assert cluster.operator.get_record(cluster.close_round(TIMEOUT)).ledger.updates

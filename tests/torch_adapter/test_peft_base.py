@@ -10,6 +10,7 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed import ChangedConstantError, Client, ConfigurationError, Operator
 from blockfed.model.config import parse_config
+from blockfed.model.frozen_base import is_rounding_of
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, preview_update, write_initial_model
 from blockfed.torch.dp import PrivateTrainer
@@ -119,6 +120,28 @@ def test_merge_below_the_rounding_error_raises_if_the_adapter_is_reset(cluster, 
 
     with pytest.raises(ChangedConstantError, match=r"layers\.0\.base_layer\.weight"):
         run_loop(cluster, site, model, merge_adapter)
+
+
+def test_rounding_of_an_undone_merge_in_every_step_is_no_change(cluster, site):
+    """PEFT's layer for `nn.MultiheadAttention` merges its adapter in each forward pass."""
+    model = build_model().bfloat16()
+    weight = get_base_weight(model).data
+    with join_continuously(model, site, COUNTS, timeout=TIMEOUT) as continuous_site:
+        for _ in range(50):
+            train_step(model)
+            delta = 0.1 * torch.randn_like(weight)
+            weight.add_(delta).sub_(delta)
+            continuous_site.finish_step(example_count=8)
+    cluster.close_round()
+
+    assert has_trained_adapter(site)
+
+
+def test_base_that_was_cast_to_both_16_bit_dtypes_is_unchanged():
+    base = 0.02 * torch.randn(50_000)
+
+    assert is_rounding_of(base.bfloat16().half().numpy(), base.numpy())
+    assert is_rounding_of(base.half().bfloat16().float().numpy(), base.numpy())
 
 
 def test_draft_lists_the_base_but_no_inactive_adapter(tmp_path):

@@ -8,7 +8,14 @@ from safetensors.torch import load_file
 from torch.nn.utils import prune
 
 from blockfed.torch import ModelMismatchError, join_continuously, join_federation
-from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
+from tests.torch_adapter.step_model import (
+    COUNTS,
+    TIMEOUT,
+    StepModel,
+    train_step,
+    train_steps,
+    wait_for_merge,
+)
 
 EDITS = {
     "prune_shared": lambda model: prune.l1_unstructured(model, "common", amount=1.0),
@@ -61,3 +68,20 @@ def test_refusal_keeps_held_progress_for_the_next_job_alone(federation, ending):
     federation.commit_updates(2)
 
     assert federation.fetch_values("rare", 3) == [1, 1, 0]  # half of the first and last jobs' steps
+
+
+def test_refusal_beside_a_pending_update_keeps_the_later_steps(federation):
+    model, site_directory = StepModel(), federation.enroll_site()
+
+    def prune_before_merge():
+        with join_continuously(model, site_directory, COUNTS, steps_per_round=2) as site:
+            train_steps(site, model, [0, 1, 2])
+            EDITS["prune_shared"](model)
+            wait_for_merge(site, federation.commit_updates())
+
+    with pytest.raises(ModelMismatchError):
+        prune_before_merge()
+
+    with join_continuously(model := StepModel(), site_directory, COUNTS, timeout=TIMEOUT):
+        assert model.common[:4].tolist() == [1, 1, 0.5, 0]
+        assert model.rare[:4].tolist() == model.local[:4].tolist() == [1, 1, 1, 0]

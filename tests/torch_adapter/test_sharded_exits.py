@@ -4,6 +4,7 @@ import contextlib
 import os
 import signal
 import time
+from functools import partial
 from unittest.mock import patch
 
 import pytest
@@ -131,6 +132,38 @@ def test_sigint_in_submit_keeps_the_steps_of_every_shard(federation, tmp_path):
         with contextlib.closing(loop):
             next(loop).resume_progress()
             assert model.common[[0, -1]].tolist() == [1, 1]
+
+
+def interrupt_validation(rank, site_directories):
+    """One rank is still validating when the other enters `submit`."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    distributed.all_gather_object(process_ids := [0, 0], os.getpid())
+    for slow_rank, site_directory in site_directories.items():
+        loop = join_federation(model := build_sharded_model(), site_directory, timeout=TIMEOUT)
+        with contextlib.suppress(KeyboardInterrupt), contextlib.closing(loop):
+            training_round = next(loop)
+            train_shards(model, lambda x=training_round: x.finish_step(COUNTS, example_count=1), 3)
+            barrier = training_round._ranks.host_copy.exit_barrier
+            if rank == slow_rank:
+                key = f"{barrier._exit_key}/arrivals"
+                wait_until(partial(barrier._store.add, key, 0), TIMEOUT)
+                os.kill(process_ids[1 - rank], signal.SIGINT)
+                signal.raise_signal(signal.SIGINT)
+            training_round.submit(COUNTS)
+        distributed.barrier()
+
+
+def test_sigint_beside_submit_keeps_the_steps_of_every_shard(federation, tmp_path):
+    directories = {rank: federation.enroll_site() for rank in range(2)}
+
+    torch.multiprocessing.spawn(start_rank, (interrupt_validation, tmp_path, directories), nprocs=2)
+
+    for site_directory in directories.values():
+        assert count_saved_steps(site_directory) == [3, 3]
+        loop = join_federation(model := StepModel(), site_directory, timeout=TIMEOUT)
+        with contextlib.closing(loop):
+            next(loop).resume_progress()
+            assert model.common[[0, -1]].tolist() == [1.5, 1.5]
 
 
 def leave_after_unmatched_collective(rank):

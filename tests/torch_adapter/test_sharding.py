@@ -14,7 +14,7 @@ from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.testing import assert_close
 
-from blockfed.errors import ConfigurationError
+from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch import join_federation, write_initial_model
 from blockfed.torch.parallel import exit_barrier
 from tests.torch_adapter.models import SHARED_BLOCKS, MultimodalModel, make_inputs, train_model
@@ -82,7 +82,7 @@ def run_rank(rank, directory, site_directory):
     if rank == 1:
         loop.close()  # as after an exception on this rank alone
         os._exit(0)
-    with pytest.raises(RuntimeError):
+    with pytest.raises(BlockfedError, match="another rank has left"):
         training_round.submit(COUNTS)
     os._exit(0)  # the process group is broken
 

@@ -13,9 +13,15 @@ from torch.distributed.tensor import DTensor
 
 from blockfed import Operator
 from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.loops.callback import ContinuousCallback
 from tests.support import wait_until
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
 from tests.torch_adapter.test_data_parallel import start_rank
+from tests.torch_adapter.test_trainer_steering import (
+    ScriptedModel,
+    prepare_hugging_face,
+    prepare_lightning,
+)
 
 FAILING_SCRIPT = """
 import sys
@@ -184,6 +190,35 @@ def test_hugging_face_trainer_stops(federation, tmp_path):
 
     assert callback.is_finished
     assert not model.common.any()
+
+
+@pytest.mark.parametrize("prepare_trainer", [prepare_lightning, prepare_hugging_face])
+def test_trainer_at_a_finished_study_changes_no_private_block(federation, prepare_trainer):
+    model, site_directory = ScriptedModel(), federation.enroll_site()
+    model.indexes = itertools.count()
+    federation.operator.finish_study(TIMEOUT)
+    callback, run_trainer = prepare_trainer(model, site_directory)
+
+    run_trainer()
+
+    assert callback.is_finished
+    assert not model.local.any()
+    assert not (site_directory / "private.safetensors").exists()
+
+
+def run_callback(_, callback):
+    callback.start_training(StepModel())
+    callback.end_training()
+
+
+def test_callback_learns_of_the_end_from_its_spawned_copy(federation):
+    callback = ContinuousCallback(site_directory := federation.enroll_site(), COUNTS)
+    federation.operator.finish_study(TIMEOUT)
+
+    torch.multiprocessing.spawn(run_callback, (callback,))
+
+    assert callback.is_finished
+    assert not ContinuousCallback(site_directory, COUNTS).is_finished
 
 
 def test_exception_of_either_loop_reaches_the_status(federation):

@@ -1,9 +1,11 @@
 """Jobs that a launcher or a trainer ends without a hook for the callback."""
 
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from safetensors.torch import load_file
@@ -145,3 +147,21 @@ def test_first_private_step_outlasts_a_kill_during_a_slow_save(federation, tmp_p
 
     values = load_file(site_directory / "private.safetensors")["local"]
     assert values[values != 0].tolist() == [0.5, 0.5]  # one example of each rank
+
+
+def test_lightning_launcher_lets_the_ranks_save_before_it_kills_them(tmp_path, monkeypatch):
+    pytest.importorskip("lightning")
+    from lightning.fabric.strategies.launchers.subprocess_script import _ChildProcessObserver
+
+    from blockfed.torch import lightning as callback_module
+
+    process, events = Mock(returncode=None), []
+    monkeypatch.setattr("os.kill", lambda _, number: events.append(number))
+    monkeypatch.setattr(callback_module, "time", Mock(sleep=events.append))
+    (observer := _ChildProcessObserver(0, [process], sleep_period=0.01)).start()
+    callback_module.FederationCallback(tmp_path, {}).setup(Mock(), Mock(), "fit")
+
+    process.returncode = 1
+    observer.join()
+
+    assert events == [signal.SIGTERM, 30, signal.SIGKILL]

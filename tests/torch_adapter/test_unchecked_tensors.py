@@ -9,8 +9,10 @@ from tests.torch_adapter.step_model import TIMEOUT
 from tests.torch_adapter.test_lightning_hooks import StepModule, build_trainer
 from tests.torch_adapter.test_program_edits import (
     COUNTS,
+    STEP_SIZE,
     EditFederation,
     create_adapter_model,
+    enter_round,
     merge_adapter,
     take_steps,
 )
@@ -19,11 +21,12 @@ from tests.torch_adapter.test_program_edits import (
 def train_adapter(model):
     """The base changes repeatedly, as a teacher does, so the adapter's reset is not recognized."""
     take_steps(model.adapter, 3)
-    merge_adapter(model, is_permanent=False)
-    model.base.data -= model.adapter.data
+    model.base.data += STEP_SIZE
     take_steps(model.adapter, 3)
+    model.base.data -= STEP_SIZE
+    take_steps(model.adapter, 1)
     merge_adapter(model)
-    take_steps(model.adapter, 2)
+    take_steps(model.adapter, 1)
 
 
 def run_round(directory, **options):
@@ -42,7 +45,7 @@ def run_continuously(directory, **options):
 
 
 @pytest.mark.parametrize("run_loop", [run_round, run_continuously])
-def test_zeroed_adapter_beside_a_validation_must_be_unchecked(tmp_path, run_loop):
+def test_zeroed_adapter_beside_a_changing_base_must_be_unchecked(tmp_path, run_loop):
     with EditFederation(tmp_path, create_adapter_model()) as federation:
         with pytest.raises(StaleWeightsError, match="list it in unchecked_tensors"):
             run_loop(federation.site_directory)
@@ -52,6 +55,22 @@ def test_zeroed_adapter_beside_a_validation_must_be_unchecked(tmp_path, run_loop
         steps = federation.commit_steps()
 
     assert (steps["base"] + steps["adapter"]).mean() == pytest.approx(8, abs=0.05)
+
+
+def test_zeroed_adapter_beside_a_merged_validation_is_not_stale(tmp_path):
+    model = create_adapter_model(is_adapter_zero=True)
+    with (
+        EditFederation(tmp_path, create_adapter_model()) as federation,
+        enter_round(model, federation.site_directory) as training_round,
+    ):
+        take_steps(model.adapter, 3)
+        merge_adapter(model, is_permanent=False)
+        model.base.data -= model.adapter.data
+        take_steps(model.adapter, 3)
+        merge_adapter(model)
+        take_steps(model.adapter, 2)
+
+        assert training_round.submit(COUNTS | {"trunk": 100})
 
 
 def test_callbacks_refuse_a_pattern_without_a_match(federation):

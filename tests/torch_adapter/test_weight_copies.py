@@ -523,12 +523,18 @@ def train_with_normalization(row_count, restores_checkpoint, patterns):
         version = {name: (x + version[name]) / 2 for name, x in site.copy_state().items()}
 
 
+def orthogonalize_weight(weight):
+    left, _, right = torch.linalg.svd(weight)
+    return left @ right
+
+
+@pytest.mark.xfail(strict=True, raises=StaleWeightsError, reason="it resembles a stale checkpoint")
+def test_orthogonalization_before_each_step_is_not_stale():
+    train_under_constraint(orthogonalize_weight, 5, 0.7)
+
+
 @pytest.mark.parametrize("step_count", [5, 1])
 def test_orthogonalization_before_each_step_must_be_unchecked(step_count):
-    def orthogonalize_weight(weight):
-        left, _, right = torch.linalg.svd(weight)
-        return left @ right
-
     train_under_constraint(orthogonalize_weight, step_count, 0.7, patterns=["23.weight"])
 
     with pytest.raises(StaleWeightsError, match=r"23\.weight.*unchecked_tensors"):

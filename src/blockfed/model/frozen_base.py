@@ -5,6 +5,7 @@ See journal/constants.md.
 """
 
 from collections.abc import Collection
+from itertools import permutations
 from typing import Any
 
 import numpy as np
@@ -20,6 +21,8 @@ ROUNDING_TOLERANCES = {"bfloat16": 2.0**-8, "float16": 2.0**-11}
 DEFAULT_ROUNDING_TOLERANCE = 2.0**-19
 MAX_ELEMENT_TOLERANCES = 4  # for one element, relative to the largest magnitude
 WINDOW_ELEMENTS = 1 << 20
+# The dtypes through which a trainer may have cast a tensor, in order.
+TRAINING_DTYPES = [x for n in range(3) for x in permutations(map(get_dtype, ("BF16", "F16")), n)]
 
 
 class ChangedConstantError(ConfigurationError):
@@ -68,8 +71,8 @@ def is_rounding_of(values: NDArray[Any], expected: NDArray[Any]) -> bool:
     values, expected = values.reshape(-1), expected.reshape(-1)
     for start in range(0, len(values), WINDOW_ELEMENTS):
         new, old = (x[start : start + WINDOW_ELEMENTS].astype(float) for x in (values, expected))
-        casts = (old.astype(dtype) for dtype in (values.dtype, get_dtype("BF16"), np.float16))
-        if any(np.array_equal(new, cast.astype(float), equal_nan=True) for cast in casts):
+        casts = (_cast_values(old, *x, values.dtype) for x in TRAINING_DTYPES)
+        if any(np.array_equal(new, cast, equal_nan=True) for cast in casts):
             continue
         errors, magnitudes = np.abs(new - old), np.abs(old)
         if not (
@@ -78,3 +81,9 @@ def is_rounding_of(values: NDArray[Any], expected: NDArray[Any]) -> bool:
         ):
             return False
     return True
+
+
+def _cast_values(values: NDArray[Any], *dtypes: np.dtype[Any]) -> NDArray[Any]:
+    for dtype in dtypes:
+        values = values.astype(dtype).astype(float)
+    return values

@@ -13,6 +13,8 @@ docs/storage.md lists the files of a site's directory that need a backup. These 
   count, and the next update may wait until they are stale.
 - `dropped-updates`, `refused-updates`, `masked-updates.json`, `update-contents.json`: Recent
   updates' IDs. If lost: an update may wait, be offered again, or be refused as a duplicate.
+- `finished-callback`: Tells a process that its spawned ranks saw the study's end. If lost: its
+  callback's `is_finished` is false.
 - `upload-seconds`: The last upload's duration. If lost: the next update may count a round later.
 - `highest-version.json`, `attestation.json`: The highest version seen, and its proof. If lost: a
   fork or an old disk goes undetected once.

@@ -2,8 +2,13 @@
 
 import contextlib
 import logging
+import os
+import signal
+import threading
+import time
 from collections import Counter
 from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 import torch
@@ -28,6 +33,8 @@ NESTED_RUN_MESSAGE = (
     "a Lightning Trainer cannot run validate, test or predict on a module during its fit; in "
     "on_version, call the module in your own loop, or pass copy.deepcopy(module) to another Trainer"
 )
+
+KILL_DELAY_SECONDS = 30  # as under `torchrun`
 
 logger = logging.getLogger(__name__)
 
@@ -56,6 +63,9 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if self._is_in_site_call:
             raise BlockfedError(NESTED_RUN_MESSAGE)
         observe_sampled_batches()
+        for thread in threading.enumerate():
+            if type(thread).__name__ == "_ChildProcessObserver":
+                vars(thread)["_terminate_all"] = partial(_terminate_ranks, thread)
 
     def on_train_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._step_counter, self._step_count = StepCounter(pl_module), trainer.global_step
@@ -64,6 +74,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
                 link_average(pl_module, average)
         self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
+        trainer.should_stop |= self.is_finished
 
     def on_train_batch_start(
         self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_index: int, *_: Any
@@ -163,6 +174,15 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if trainer.world_size > 1:
             totals = trainer.strategy.reduce(totals.to(trainer.strategy.root_device), None, "sum")
         return dict(zip(keys, totals.tolist(), strict=True))
+
+
+def _terminate_ranks(observer: Any) -> None:
+    """After a rank's failure, Lightning's launcher would kill the others before they have saved."""
+    for process in observer._child_processes:
+        process.terminate()
+    os.kill(os.getpid(), signal.SIGTERM)
+    time.sleep(KILL_DELAY_SECONDS)
+    type(observer)._terminate_all(observer)
 
 
 def _find_iterator(trainer: Trainer) -> object:

@@ -107,6 +107,10 @@ class Boundary:
             if was_match and had_copy:
                 record.copy_parameters(parameters, self._directory)
 
+    def release_views(self) -> None:
+        for record in (self._shared, self._private):
+            record.reader = ChecksumReader()
+
     def discard_state(self) -> None:
         """Free the copies. Nothing matches until the next boundary."""
         self._shared, self._private = _Record(), _Record()
@@ -165,7 +169,7 @@ class _Record:
     def __init__(self) -> None:
         self.checksums: Checksums | None = None
         self.copy: Tensors | None = None
-        self._reader = ChecksumReader()
+        self.reader = ChecksumReader()
         self._buffers: Tensors = {}  # copies, because a forward pass changes statistics
 
     @torch.inference_mode()  # a validation may have created a buffer in that mode
@@ -179,7 +183,7 @@ class _Record:
         self.record_parameters(parameters)
 
     def record_parameters(self, parameters: Tensors) -> None:
-        self.checksums = self._reader.compute_checksums(parameters.values())
+        self.checksums = self.reader.compute_checksums(parameters.values())
 
     def copy_parameters(self, parameters: Tensors, directory: Path | None) -> None:
         file = TensorFile(directory)
@@ -188,7 +192,7 @@ class _Record:
 
     def matches_parameters(self, parameters: Tensors) -> bool:
         synchronize_devices(parameters.values())  # an edit may be on another stream
-        return self.checksums is not None and self._reader.matches_tensors(
+        return self.checksums is not None and self.reader.matches_tensors(
             self.checksums, parameters.values()
         )
 

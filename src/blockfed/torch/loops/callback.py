@@ -1,6 +1,8 @@
 """A `join_continuously` block for trainers that own the loop and call hooks."""
 
 import contextlib
+import os
+import uuid
 from collections.abc import Callable, Collection, Iterator, Mapping
 from fnmatch import fnmatchcase
 from pathlib import Path
@@ -11,6 +13,9 @@ from torch import nn
 from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
 from blockfed.torch.loops.continuous import ContinuousSite, join_continuously
 from blockfed.torch.loops.examples import BatchCounter, StepExamples
+from blockfed.torch.loops.step_mask import mask_steps
+
+FINISHED_FILE_NAME = "finished-callback"  # has the ID of the last one that a finished study stopped
 
 # By site directory. A trainer without an exception hook leaves its block open when it raises.
 _open_callbacks: dict[Path, "ContinuousCallback"] = {}
@@ -34,7 +39,8 @@ class ContinuousCallback:
     ) -> None:
         super().__init__()
         self.site: ContinuousSite | None = None  # while training runs
-        self.is_finished = False  # the study is, so the trainer must stop
+        self._is_finished = False
+        self._id, self._process_id = uuid.uuid4().hex, os.getpid()
         self._site_directory = Path(site_directory).resolve()
         self._arguments, self._options = (self._site_directory, example_counts), options
         self._select_module = select_module
@@ -43,6 +49,14 @@ class ContinuousCallback:
         self._reported_names: set[str] = set()
         self._is_in_site_call = False  # which may run `on_version`
         self._block = contextlib.ExitStack()
+
+    @property
+    def is_finished(self) -> bool:
+        """Whether the study is, so that the trainer stops. A spawned rank reports it in a file."""
+        if self.site is None and not self._is_finished:
+            with contextlib.suppress(FileNotFoundError):
+                return (self._site_directory / FINISHED_FILE_NAME).read_text() == self._id
+        return self._is_finished
 
     def start_training(
         self, model: nn.Module, data_loader: object = None, rank_count: int = 1
@@ -55,7 +69,10 @@ class ContinuousCallback:
         block = join_continuously(module, *self._arguments, **self._options)
         with self._enter_site_call():
             self.site = self._block.enter_context(block)
-        self.is_finished = self.site.is_finished
+        self._record_study_state(self.site)
+        # A trainer may take a step before it stops, which would change the final private blocks.
+        blocks = {path: "all" for path, _ in module.named_parameters()}
+        self._block.enter_context(mask_steps(module, blocks, lambda: ["all"] * self._is_finished))
         _open_callbacks[self._site_directory] = self
 
     def record_metrics(self, logged_values: Mapping[str, Any]) -> None:
@@ -81,7 +98,8 @@ class ContinuousCallback:
             example_count = self.batch_counter.finish_step(self.site.example_counts)
         with self._enter_site_call():
             self.site.finish_step(example_count=example_count)
-        self.is_finished = self.site.is_finished
+        if self.site.is_finished:
+            self._record_study_state(self.site)
 
     def copy_unchanged_progress(self) -> None:
         """Like `copy_progress`, for a hook that may follow another callback's swap of weights."""
@@ -99,6 +117,11 @@ class ContinuousCallback:
             self._block.close()
         else:
             self._block.__exit__(type(error), error, error.__traceback__)
+
+    def _record_study_state(self, site: ContinuousSite) -> None:
+        self._is_finished, path = site.is_finished, self._site_directory / FINISHED_FILE_NAME
+        if os.getpid() != self._process_id and site._ranks.is_owner:
+            path.write_text(self._id if site.is_finished else "")
 
     @contextlib.contextmanager
     def _enter_site_call(self) -> Iterator[None]:

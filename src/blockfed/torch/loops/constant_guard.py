@@ -9,7 +9,7 @@ from torch import nn
 
 from blockfed.model.frozen_base import ChangedConstantError
 from blockfed.torch.loops.session import SiteSession, log_save_errors
-from blockfed.torch.module.evaluation_state import use_training_mode
+from blockfed.torch.module.evaluation_state import enter_training_mode, use_training_mode
 from blockfed.torch.module.frozen_base import list_constants
 from blockfed.torch.parallel.ranks import RankGroup
 from blockfed.torch.stale_weights.resets import ResetCheck
@@ -26,6 +26,7 @@ class ConstantGuard:
         self._names = ranks.run_on_owner(lambda: list_constants(cast(SiteSession, session).binding))
         self._check = ConstantCheck(model, self._names.checked, self._names.tables)
         self._resets = ResetCheck()
+        self._step_count = 0  # since the last load
         self._changes_at_copy: list[str] = []
         self._is_loaded = self._has_ended = False
 
@@ -53,10 +54,19 @@ class ConstantGuard:
         self._ranks.run_and_broadcast(write_module)
         self._ranks.skipped_names, self._is_loaded = self._ranks.skipped_names | names, True
         self._check.record_load(names | self._names.appended)
+        self._step_count = 0
         self._resets.watch_parameters(self._model if self._check.names else None)
 
     def finish_step(self) -> None:
         self._resets.finish_step()
+        self._check.count_step()
+        self._step_count += 1
+        if self._check.names and self._step_count.bit_count() == 1:  # it synchronizes the device
+            with enter_training_mode(self._model):
+                self._check.count_rewrites()
+
+    def release_views(self) -> None:
+        self._resets.release_views()
 
     @use_training_mode
     def record_copy(self) -> None:

@@ -25,6 +25,7 @@ from blockfed.torch.loops.session import SiteSession, log_save_errors
 from blockfed.torch.loops.snapshot_progress import SnapshotProgress
 from blockfed.torch.loops.step_mask import mask_steps
 from blockfed.torch.loops.step_metrics import StepMetrics
+from blockfed.torch.module.binding import ModelMismatchError
 from blockfed.torch.module.evaluation_state import preserve_training_state, use_training_mode
 from blockfed.torch.optim.steps import observe_step_starts
 from blockfed.torch.optim.weight_copies import TensorWriter
@@ -315,6 +316,7 @@ class ContinuousSite:
             return
         self._is_ready, timeout = False, self._compute_exit_timeout()
         self._runner.boundary.record_state()
+        self._ranks.wait_for_shards()
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
         with contextlib.ExitStack() as load_modes:
@@ -352,7 +354,8 @@ class ContinuousSite:
         if self._holds_whole_version:  # an adapter that is merged there spoils no progress
             runner.constants.log_changes_at_exit()
         is_consistent = self._holds_whole_version or self._is_consistent
-        if not (is_consistent and termination.is_orderly(error)):
+        is_mismatch = isinstance(error, ModelMismatchError)  # it precedes any write of a merge
+        if not (is_mismatch or (is_consistent and termination.is_orderly(error))):
             drop_reason = f"the job ended with {error!r}"
             if self._ranks.is_owner and self._ranks.host_copy:  # before the wait for other ranks
                 runner.progress.save_at_exit()
@@ -362,6 +365,11 @@ class ContinuousSite:
         )
         if not (drop_reason or is_whole):
             drop_reason = mode_error or MISMATCH_MESSAGE
+        if is_mismatch and self._ranks.is_owner and not drop_reason:
+            if runner.progress.transfer and not self._holds_whole_version:
+                runner.progress.session.keep_last_binding()
+            else:  # `unsubmitted.safetensors` has the steps
+                drop_reason = f"the job ended with {error!r}"
         if self._is_exit_shared:  # a launcher may kill all ranks once the first has exited
             self._ranks.wait_on_owner(lambda: self._submit_and_close(drop_reason))
         elif self._ranks.is_owner:

@@ -303,6 +303,7 @@ class TrainingRound:
             return self.declared_counts
 
         self._verify_round()
+        ranks.wait_for_shards()
         try:
             with self._runner.modes.enter_load_modes(ranks):
                 ranks.gather_state()
@@ -314,6 +315,7 @@ class TrainingRound:
                 self.declared_counts = ranks.run_and_broadcast(submit_update)
         finally:
             self._steps.record_submit()
+            self._runner.release_views()
         self._has_submitted = True
         return self._submission
 
@@ -345,6 +347,7 @@ class TrainingRound:
     @termination.defer_exit()
     def _end_round(self) -> None:
         runner, ranks = self._runner, self._ranks
+        ranks.wait_for_shards()
         self._steps.close()
         runner.boundary.discard_state()
         is_unsaved = ranks.run_on_owner(self._has_unsaved_training)

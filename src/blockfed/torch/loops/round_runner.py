@@ -154,6 +154,13 @@ class RoundRunner(Generic[Progress]):
         except OSError as error:
             logger.warning("the parameters were not copied for an interruption: %s", error)
 
+    def release_views(self) -> None:
+        """Cached views would keep the device's memory allocated after `model.cpu()`."""
+        self.boundary.release_views()
+        self.constants.release_views()
+        if self.ranks.is_owner:
+            self.progress.session.revert_check.release_views()
+
     def limit_blocks(self, due_blocks: Mapping[str, str]) -> set[str]:
         """Copy `due_blocks`, and return the paths of their parameters."""
         self.ranks.gather_state()

@@ -38,7 +38,7 @@ from blockfed.torch.loops.round_state import FinalOutcome
 from blockfed.torch.module.binding import Arrays, ModelBinding, ModelMismatchError
 from blockfed.torch.module.evaluation_state import enter_training_mode
 from blockfed.torch.module.frozen_base import load_frozen_base
-from blockfed.torch.module.last_binding import find_bound_tensors
+from blockfed.torch.module.last_binding import find_bound_tensors, rebind_shared_tensors
 from blockfed.torch.module.lookup_tables import find_shared_tables
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.parallel.ranks import find_process_group, validate_process_group
@@ -116,6 +116,7 @@ class SiteSession:
         module_blocks = {schema.tensors[name].block for name in self.binding.tensors}
         # An operator may permit these later, which must not end a running loop.
         self._omitted_blocks = {x.name for x in schema.blocks} - module_blocks - quantized_blocks
+        self._is_binding_final = False
         self._lost_blocks: set[str] = set()  # a restore has removed their extension
         self._logged_blocks: set[str] = set()
         self._log_omitted_blocks("the module lacks the appended blocks %s")
@@ -172,10 +173,16 @@ class SiteSession:
 
     def bind_module(self) -> None:
         """The program may have replaced tensors, as a move to another device replaces buffers."""
+        if self._is_binding_final:
+            return
         model, schema = self.binding.model, self.binding.schema
         absent_blocks = self._omitted_blocks | self._lost_blocks
         self.binding = ModelBinding(model, schema, self._modalities, absent_blocks)
         self._log_omitted_blocks("the site has a new modality, but the module lacks its blocks %s")
+
+    def keep_last_binding(self) -> None:
+        """The module no longer matches the schema. The exit may save its values, but send none."""
+        self.binding, self._is_binding_final = rebind_shared_tensors(self.binding), True
 
     def prepare_load(self, version: Version) -> None:
         """Save the private blocks, and leave out each block that `version` no longer has."""

@@ -9,6 +9,7 @@ exception or Ctrl-C.
 
 import atexit
 import logging
+import operator
 import secrets
 import threading
 import time
@@ -31,6 +32,7 @@ FAILURE_WAIT_SECONDS = 10.0
 MIN_WAIT_SECONDS = 30.0  # after SIGTERM, and for a rank that reports no collective counts
 MAX_WAIT_SECONDS = 1800.0  # for any other rank; the default timeout of a Gloo collective
 POLL_SECONDS = 1
+MIN_ARRIVAL_POLL_SECONDS, MAX_ARRIVAL_POLL_SECONDS = 0.001, 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -72,6 +74,7 @@ class ExitBarrier:
         keys = [f"blockfed/exit/{secrets.token_hex(8)}"]  # `torchrun` keeps the store in a restart
         distributed.broadcast_object_list(keys, 0, self._group)
         self._exit_key = keys[0]
+        self._rank, self._arrival_count = distributed.get_rank(), 0
         self._left_at: float | None = None
         self._report: ExitReport | None = None
         self._final_states: list[_RankState] = []
@@ -81,6 +84,28 @@ class ExitBarrier:
         self._thread = threading.Thread(target=self._run_thread, name="blockfed-exit", daemon=True)
         self._thread.start()
         atexit.register(self.close)  # finalization aborts a thread that is inside PyTorch
+
+    def wait_for_arrivals(self) -> bool:
+        """Wait, without a collective, until each rank has called it. False: one has left instead.
+
+        It also returns True if a rank may have died, which the caller's next collective detects.
+        """
+        self._arrival_count += self._group.size()
+        key, heartbeats = f"{self._exit_key}/arrivals", self._list_heartbeats()
+        checked_at, seconds = time.monotonic(), MIN_ARRIVAL_POLL_SECONDS
+        self._store.add(key, 1)
+        while True:
+            has_exit = self._store.check([self._exit_key])  # first: a rank may leave after arriving
+            if self._store.add(key, 0) >= self._arrival_count:
+                return True
+            if has_exit:
+                return False
+            if time.monotonic() - checked_at > FAILURE_WAIT_SECONDS:
+                previous, heartbeats = heartbeats, self._list_heartbeats()
+                if any(map(operator.eq, previous, heartbeats)):
+                    return True
+                checked_at = time.monotonic()
+            time.sleep(seconds := min(2 * seconds, MAX_ARRIVAL_POLL_SECONDS))
 
     def wait_for_ranks(self, report: ExitReport) -> BoundaryMatch:
         """Return which tensors have the values of one boundary on every rank.
@@ -106,9 +131,13 @@ class ExitBarrier:
         self._thread.join()
         release_group(self._group)
 
+    def _list_heartbeats(self) -> list[int]:
+        return [self._store.add(f"{self._exit_key}/{x}", 0) for x in range(self._group.size())]
+
     def _run_thread(self) -> None:
         try:
             while not self._is_closed:
+                self._store.add(f"{self._exit_key}/{self._rank}", 1)
                 if self._store.check([self._exit_key]):
                     states = self._exchange_states()
                     if all(state.report for state in states):

@@ -29,6 +29,7 @@ from blockfed.torch.parallel.host_copy import HostCopy
 from blockfed.torch.parallel.rank_records import RankRecorder, RecordStore
 from blockfed.torch.tensors.naming import get_state_tensors, is_sharded_module
 from blockfed.torch.tensors.quantized import is_float8_tensor
+from blockfed.torch.termination import termination
 
 HEARTBEAT_SECONDS = 0.1
 LAST_WAIT_SECONDS = 60
@@ -138,6 +139,13 @@ class RankGroup:
         except RuntimeError:  # another rank has died, which must not cut off the last upload
             wait([future] if future else [], LAST_WAIT_SECONDS)
             raise
+
+    def wait_for_shards(self) -> None:
+        """Call it where ranks may arrive far apart, before a collective that no signal can end."""
+        if self.host_copy and not self.host_copy.exit_barrier.wait_for_arrivals():
+            if termination.is_exit_due:
+                termination.raise_exit()
+            raise BlockfedError("another rank has left the loop")
 
     def gather_state(self) -> None:
         """Update the owner's `module` from any shards, and its record of the blocks' inputs."""

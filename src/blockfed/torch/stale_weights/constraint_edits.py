@@ -23,7 +23,7 @@ class ConstraintEdits:
 
     def __init__(self, partners: Tensor, loaded: Tensor, states: Tensor) -> None:
         self._partners, self._loaded, self._states = partners, loaded, states
-        self._has_edits = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
+        self._has_edits = loaded.new_zeros(len(loaded), dtype=torch.bool)  # by tensor
         self._has_other_edits = self._has_edits.clone()
         # An edit wrote a scaled or shifted stale state, and every later one only scaled or shifted.
         self.has_stale_state = self._has_edits.clone()
@@ -62,7 +62,7 @@ class ConstraintEdits:
     @cached_property
     def _is_conclusive(self) -> Tensor:
         """By kind and tensor: whether it has enough pairs, and no stale state is such an edit."""
-        own_indexes = torch.arange(self._partners.shape[2])
+        own_indexes = torch.arange(self._partners.shape[2], device="cpu")
         result = ((self._partners != own_indexes).sum(2) >= MIN_PAIR_COUNT).repeat(2, 1)
         for state in self._states.unbind(1):
             result &= ~self._match_kinds(self._loaded, state) | (state == self._loaded).all(1)

@@ -39,6 +39,10 @@ class ResetCheck:
             self._take_sample()
         self._has_step = False
 
+    def release_views(self) -> None:
+        if self._sampler:
+            self._sampler.release_views()
+
     def has_reset(self) -> bool:
         """Return whether a matrix has become zero since the last load."""
         self._take_sample()

@@ -86,6 +86,12 @@ class RevertCheck:
         self._samplers, self._masters, self._stepped_master_ids = {}, {}, set()
         self._tensor_check = None
 
+    def release_views(self) -> None:
+        if self._tensor_check:
+            self._tensor_check.sampler.release_views()
+        for sampler in self._samplers.values():
+            sampler.release_views()
+
     def exclude_tensors(self, binding: ModelBinding, patterns: Collection[str]) -> None:
         """Call it before the first load, with the glob patterns of `unchecked_tensors`."""
         names = [k for k, x in binding.schema.tensors.items() if x.kind is TensorKind.PARAMETER]
@@ -298,6 +304,10 @@ class _BlockSampler:
             sample = sampler.read_elements(tensors[name])
             samples.append(sample.to(samples[0].device) if samples else sample)
         return (torch.cat(samples) if len(samples) > 1 else samples[0]).float()
+
+    def release_views(self) -> None:
+        for sampler in self._samplers.values():
+            sampler.release_view()
 
     def find_edited_tensors(self) -> set[str]:
         """Return the sampled tensors that changed since the load other than by gradient steps."""

@@ -24,7 +24,10 @@ class ElementSampler:
         self._run_indexes = torch.from_numpy(np.sort(run_indexes))
         indexes = np.sort(run_indexes)[:, None] * self._run_length + np.arange(self._run_length)
         self._indexes = torch.from_numpy(indexes.ravel())
-        self._runs = torch.empty(0)  # a view of the last parameter, which is slow to create
+        self.release_view()
+
+    def release_view(self) -> None:
+        self._runs = torch.empty(0, device="cpu")  # of the last parameter; it is slow to create
 
     def read_elements(self, tensor: Tensor) -> Tensor:
         """Return a new vector, in the same order for every memory layout of `tensor`."""
@@ -34,7 +37,8 @@ class ElementSampler:
         values = get_local_values(tensor)
         if self._indexes.device != values.device:
             self._indexes = self._indexes.to(values.device)
-            self._run_indexes, self._runs = self._run_indexes.to(values.device), torch.empty(0)
+            self._run_indexes = self._run_indexes.to(values.device)
+            self.release_view()
         if not (values.is_contiguous() and values.numel()):
             return values.take(self._indexes)
         # `values` may be a full tensor whose first shard has `shape`.

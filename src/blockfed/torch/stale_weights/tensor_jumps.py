@@ -13,6 +13,7 @@ import torch
 from blake3 import blake3
 from torch import Tensor
 
+from blockfed.site.updates.rounding import MAX_DRIFT
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.stale_weights.constraint_edits import ConstraintEdits
 from blockfed.torch.stale_weights.trajectory import (
@@ -53,7 +54,9 @@ class RunSampler:
                 indexes = np.unravel_index(offsets, shape)
                 self._rows.append(torch.from_numpy(offsets // row_length))
                 self.column_offsets.append(min(row_length, SEGMENT_LENGTH))
-                self._indexes[name] = tuple(torch.tensor(indexes[i]) for i in np.argsort(order))
+                self._indexes[name] = tuple(
+                    torch.tensor(indexes[i], device="cpu") for i in np.argsort(order)
+                )
         self.names = list(self._indexes)
         elements = [(name, [int(x[0]) for x in self._indexes[name]]) for name in self.names]
         self.key = blake3(repr(elements).encode()).hexdigest(16)  # equal for the same elements
@@ -61,14 +64,17 @@ class RunSampler:
 
     def select_tensors(self, tensors: Mapping[str, Tensor]) -> None:
         self.tensors = [get_trained_tensor(tensors[name]) for name in self.names]
+        self.release_views()
+
+    def release_views(self) -> None:
         self._addresses: list[int] = []
         self._runs: list[Tensor] = []  # views, which are slow to create
 
     def list_partners(self) -> Tensor:
         """Return the `partners` of `ConstraintEdits`."""
-        own, rows = torch.arange(RUN_LENGTH), torch.stack(self._rows)
+        own, rows = torch.arange(RUN_LENGTH, device="cpu"), torch.stack(self._rows)
         following = (own + 1).clamp(max=RUN_LENGTH - 1)
-        below = own + torch.tensor(self.column_offsets)[:, None]
+        below = own + torch.tensor(self.column_offsets, device="cpu")[:, None]
         row_partners = following.where(rows[:, following] == rows, own)
         return torch.stack([row_partners, below.where(below < RUN_LENGTH, own)])
 
@@ -126,9 +132,9 @@ class TensorJumpCheck:
         self._constraints = ConstraintEdits(sampler.list_partners(), loaded, self._states)
         self._minimum, self._maximum, self._current = loaded.clone(), loaded.clone(), loaded
         self._step_start = self._step_end = loaded  # of the last step
-        self._is_stepped = torch.zeros(len(loaded), dtype=torch.bool)  # by tensor
+        self._is_stepped = loaded.new_zeros(len(loaded), dtype=torch.bool)  # by tensor
         # By tensor, between steps: edited while another was zeroed, and edited at another time.
-        self._is_merge_edit, self._is_other_edit = torch.zeros(2, len(loaded), dtype=torch.bool)
+        self._is_merge_edit, self._is_other_edit = self._is_stepped.repeat(2, 1)
         self._is_write_expected, self._are_steps_observed = False, True
         self._pending: list[tuple[Tensor, bool, bool]] = []
         self._jumps: dict[int, _Jump] = {}  # the last one of each tensor
@@ -209,7 +215,9 @@ class TensorJumpCheck:
         return ((sample < self._minimum) | (sample > self._maximum)).any(1)
 
     def _record_merge(self, previous: Tensor, sample: Tensor) -> None:
-        is_edited, is_zero = (sample != previous).any(1), ~sample.any(1)
+        """An undone merge, as for a validation, leaves only rounding errors."""
+        tolerances = MAX_DRIFT * previous.abs().amax(1, keepdim=True)
+        is_edited, is_zero = ((sample - previous).abs() > tolerances).any(1), ~sample.any(1)
         if (is_edited & is_zero).any():
             self._is_merge_edit |= is_edited & ~is_zero
         else:

@@ -1,6 +1,7 @@
 """Finds a program's changes of constants, which no update can hold. See journal/constants.md."""
 
 import logging
+import math
 from collections.abc import Collection
 from dataclasses import dataclass
 from typing import Any
@@ -24,6 +25,9 @@ class _Record:
     projection: Tensor | None  # of the loaded values; without one, no bit may change
     checksums: Checksums  # of the last values that passed, like `fingerprint`
     fingerprint: object
+    last_fingerprint: object  # of the last values that were read
+    rewrite_count: int = 0  # since the load; an estimate
+    was_rewritten: bool = False  # between the last two reads
 
 
 class ConstantCheck:
@@ -41,13 +45,41 @@ class ConstantCheck:
         self._model, self._table_names = model, table_names
         self._records: dict[str, _Record] = {}
         self._has_warned = False
+        self._step_count = 0  # since the last read
 
     def record_load(self, names: Collection[str]) -> None:
         """`names` are those that the load has written. The first call covers every tensor."""
         self.drifted_names = set()
         for name, tensor in self._find_tensors(names if self._records else self.names).items():
             checksums = _compute_checksums(parts := _list_parts(tensor))
-            self._records[name] = _Record(_project_values(parts), checksums, _sample_parts(parts))
+            fingerprint = _sample_parts(parts)
+            self._records[name] = _Record(
+                _project_values(parts), checksums, fingerprint, fingerprint
+            )
+
+    def count_step(self) -> None:
+        self._step_count += 1
+
+    def count_rewrites(self) -> dict[str, Tensor]:
+        """Sample the tensors, and return them.
+
+        One that changes in two intervals in a row counts as rewritten in each step of the second,
+        as by a layer that merges its adapter in each forward pass.
+        """
+        tensors, step_count, self._step_count = (
+            self._find_tensors(self._records),
+            self._step_count,
+            0,
+        )
+        for name, tensor in tensors.items():
+            record, fingerprint = self._records[name], _sample_parts(_list_parts(tensor))
+            is_rewritten = fingerprint != record.last_fingerprint and not tensor.requires_grad
+            if is_rewritten:
+                record.rewrite_count += max(1, step_count * record.was_rewritten)
+            if is_rewritten or step_count:
+                record.was_rewritten = is_rewritten
+            record.last_fingerprint = fingerprint
+        return tensors
 
     def list_changes(self, whole_names: Collection[str] = ()) -> list[str]:
         """Return the tensors that more than rounding has changed.
@@ -55,8 +87,9 @@ class ConstantCheck:
         A sparse write through `Tensor.data` or another alias is found only in `whole_names`.
         """
         changed_names = []
-        for name, tensor in self._find_tensors(self._records).items():
-            record, fingerprint = self._records[name], _sample_parts(parts := _list_parts(tensor))
+        for name, tensor in self.count_rewrites().items():
+            record, parts = self._records[name], _list_parts(tensor)
+            fingerprint = record.last_fingerprint
             is_suspect = name in whole_names or tensor.requires_grad
             if fingerprint == record.fingerprint and not is_suspect:
                 continue
@@ -78,7 +111,7 @@ class ConstantCheck:
                 return False
             if (projection := _project_values(parts)) is None:  # a move to a device may quantize it
                 record.projection = None
-            elif not _is_rounding(parts[0], projection, record.projection):
+            elif not _is_rounding(parts[0], projection, record.projection, record.rewrite_count):
                 return False
             if not self._has_warned:
                 self._has_warned = True
@@ -137,7 +170,7 @@ def _project_values(parts: list[Tensor]) -> Tensor | None:
     return torch.cat(results, 1).cpu()
 
 
-def _is_rounding(values: Tensor, projection: Tensor, expected: Tensor) -> bool:
+def _is_rounding(values: Tensor, projection: Tensor, expected: Tensor, rewrite_count: int) -> bool:
     """The difference of two projections has about the norm of the difference of their values."""
     tolerances = (
         tolerance
@@ -145,6 +178,7 @@ def _is_rounding(values: Tensor, projection: Tensor, expected: Tensor) -> bool:
         if torch.equal(values, values.to(getattr(torch, name)).to(values.dtype))
     )
     tolerance = max(tolerances, default=DEFAULT_ROUNDING_TOLERANCE)
+    tolerance *= math.sqrt(max(1, rewrite_count))  # independent errors add up like a random walk
     errors, norms = (projection[0] - expected[0]).abs(), expected[1]
     limit = MAX_GROUP_TOLERANCES * tolerance * norms.max()
     return bool(
