@@ -45,7 +45,7 @@ def test_values_from_the_round_start_do_not_replace_held_training(tmp_path, prog
         start = model.weight.detach().clone()
         if program == "copy" and not is_held:
             take_steps(model.other, 1)
-            take_steps(replica := nn.Parameter(start), 4)
+            take_steps(replica := nn.Parameter(start), 2)
             model.weight.data.copy_(replica)
             return
         for _ in range(4):
@@ -59,7 +59,7 @@ def test_values_from_the_round_start_do_not_replace_held_training(tmp_path, prog
     with expect_error_unless(is_resumed):
         steps = run_two_rounds(tmp_path, model, train_model, is_resumed=is_resumed)
 
-        assert steps["weight"] == {"average": 6, "copy": 8, "pull": 7.5}[program]
+        assert steps["weight"] == {"average": 6, "copy": 6, "pull": 7.5}[program]
 
 
 def test_checkpoint_in_the_existing_iterates_raises(tmp_path):
@@ -175,6 +175,12 @@ def test_buffer_that_the_federation_has_as_a_parameter_is_not_sent(tmp_path):
                 training_round.submit(COUNTS)
 
 
+@pytest.fixture
+def own_federation(tmp_path):
+    with step_model.StepFederation(tmp_path) as federation:
+        yield federation
+
+
 def read_next_job(directory):
     with join_continuously(model := StepModel(), directory, step_model.COUNTS, timeout=TIMEOUT):
         return model.common[:3].tolist(), model.rare[:3].tolist()
@@ -211,9 +217,10 @@ def test_interrupt_before_the_request_check_keeps_the_merged_progress(federation
 
 
 @pytest.mark.parametrize("ending", ["submit", "merge", "exit"])
-def test_update_that_the_study_end_refuses_is_kept_for_its_resumption(federation, request, ending):
+def test_update_that_the_study_end_refuses_is_kept_for_its_resumption(own_federation, ending):
+    federation = own_federation
     model, directory = StepModel(), federation.enroll_site()
-    request.addfinalizer(lambda: federation.operator.resume_study(TIMEOUT))
+    federation.operator.change_settings({"rounds.max_staleness": 8}, TIMEOUT)
     with enter_round(model, directory) as training_round:
         train_step(model, 0)
         training_round.submit(step_model.COUNTS)
@@ -252,12 +259,13 @@ def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path,
         for number in itertools.count(1):
             model(torch.randn(8, 4))
             take_steps(model[1].weight, 1)
+            steps.append(number)
             site.finish_step()
             site.wait_for_upload()
             federation.commit_steps()
             step_model.wait_for_merge(site, number)
 
-    model = build_normalized_model()
+    model, steps = build_normalized_model(), []
     model[0] = nn.BatchNorm1d(4, affine=False)
     with EditFederation(tmp_path, model, 1, NORM_BLOCKS) as federation:
         options = {"steps_per_round": 1, "on_evaluation_request": fail_next_load}
@@ -268,4 +276,4 @@ def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path,
             train_until_request(federation, site)
 
     saved_values = load_file(federation.site_directory / "private.safetensors")
-    assert saved_values["0.num_batches_tracked"] == model[0].num_batches_tracked > 0
+    assert saved_values["0.num_batches_tracked"] == len(steps) > 0

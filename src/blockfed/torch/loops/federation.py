@@ -332,6 +332,11 @@ class TrainingRound:
         self._verify_round()
         self._ranks.run_on_owner(send_report)
 
+    @property
+    def _is_trainer(self) -> bool:
+        """Otherwise a change of private buffers alone is taken for an evaluation, and not saved."""
+        return self._has_submitted and not self.is_finished
+
     def _verify_round(self) -> None:
         if self._has_ended:
             raise BlockfedError(
@@ -353,7 +358,9 @@ class TrainingRound:
         is_unsaved = ranks.run_on_owner(self._has_unsaved_training)
         with runner.modes.enter_load_modes(ranks) if is_unsaved else contextlib.nullcontext():
             ranks.gather_state()
-            ranks.run_on_owner(lambda: runner.progress.session.save_private_blocks(False))
+            ranks.run_on_owner(
+                lambda: runner.progress.session.save_private_blocks(self._is_trainer)
+            )
             try:
                 ranks.run_on_owner(self._save_training)
             finally:
@@ -377,7 +384,7 @@ class TrainingRound:
                 match, None if self._has_submitted else stack, step_count=step_count
             )
             if self._ranks.is_owner:
-                runner.progress.session.save_after_interruption()
+                runner.progress.session.save_after_interruption(self._is_trainer)
                 with log_save_errors("the round's training was not saved"):
                     self._save_interrupted_training(is_whole, mode_error)
                 runner.progress.save_at_exit()  # while the module is in the modes of its load

@@ -224,8 +224,8 @@ class HeldRestore:
             paths = paths.union(*self._ranks.gather_objects(paths))
         if paths:
             raise ConfigurationError(
-                f"the program overwrote {format_names(paths)} with values that may lack their "
-                f"uncounted training, so nothing is sent; {REMEDY}"
+                f"the program overwrote or reloaded {format_names(paths)} with values that may "
+                f"lack their uncounted training, so nothing is sent; {REMEDY}"
             )
 
     @termination.defer_exit()

@@ -209,13 +209,13 @@ class SiteSession:
             self._verify_privacy()
             self._private_store.save_unverified_tensors(self._find_private_tensors())
 
-    def save_after_interruption(self) -> None:
+    def save_after_interruption(self, is_submitted: bool = False) -> None:
         """Save the private blocks without the client, and without raising over another error."""
         if sys.is_finalizing() or self.has_left_boundary:
             return
         with log_save_errors("the private blocks were not saved"):
             tensors = self._find_private_tensors()
-            self._save_private_tensors(tensors, is_submitted=False)
+            self._save_private_tensors(tensors, is_submitted)
             if not self.privacy:  # steps outside the loop may lack the noise
                 self._private_history.observe_later_steps(tensors.values())
 
