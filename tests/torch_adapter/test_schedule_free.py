@@ -300,6 +300,7 @@ def run_rank(rank, directory, site_directory, is_sharded, ending):
 
     def run_edited_job():
         with enter_loop(model, site_directory, ending == "submit") as site:
+            take_weight_steps(model, optimizer, 1)  # before a step, `eval` would move nothing
             optimizer.eval()
             get_local_values(model.weight)[:rank] = 0
             if ending == "submit":
