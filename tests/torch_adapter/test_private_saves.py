@@ -80,7 +80,7 @@ def test_interval_follows_the_save_duration(clock, is_sharded, save_seconds, exp
         clock.seconds += save_seconds
 
     save_times, step_seconds = [], 1 / 32
-    ranks = Mock(host_copy=Mock(boundary_count=0) if is_sharded else None)
+    ranks = Mock(host_copy=Mock() if is_sharded else None)
     ranks.run_on_owner.side_effect = lambda function: function()
     session = Mock(save_interim_private_blocks=save_blocks)
     session.binding.private_tensors = {"local": None}

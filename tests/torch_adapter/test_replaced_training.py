@@ -14,6 +14,7 @@ from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
 from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.boundaries.private_history import PrivateHistory
 from blockfed.torch.boundaries.storage import PrivateStore, save_tensors
 from blockfed.torch.loops.round_runner import RoundRunner
 from tests.support import wait_until
@@ -126,6 +127,17 @@ def test_private_training_before_the_first_loop_is_not_replaced(federation, is_u
 
     assert model.local[1] == state["local"][1] + 1
     assert load_file(directory / "private.safetensors")["local"].sum() == 1
+
+
+def test_checkpoint_after_an_edit_and_finish_step_is_newer(federation):
+    model, directory = StepModel(), federation.enroll_site()
+    with enter_round(model, directory) as training_round:
+        for index in range(3):
+            train_step(model, index)
+            model.local.data[index] += 1  # as master weights reach the module after the step
+            training_round.finish_step(step_model.COUNTS, example_count=1)
+
+        assert PrivateHistory(directory).has_step([model.local])
 
 
 def test_statistics_that_are_recalibrated_after_submit_outlast_break(tmp_path):

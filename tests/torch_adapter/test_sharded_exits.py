@@ -197,7 +197,30 @@ def test_exception_does_not_wait_for_a_rank_that_hangs_outside_collectives(feder
 
     torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
 
-    assert count_saved_steps(arguments[-1]) == [1, 1]
+    assert count_saved_steps(arguments[-1]) == [2, 2]
+
+
+def fail_beside_blocked_rank(rank, site_directory, failed_rank):
+    with (
+        patch.object(exit_barrier, "FAILURE_WAIT_SECONDS", 0),
+        contextlib.suppress(KeyError, RuntimeError),
+        enter_loop("continuous", model := build_sharded_model(), site_directory) as finish_step,
+    ):
+        train_shards(model, finish_step, 5)
+        if rank == failed_rank:
+            raise KeyError
+        train_shards(model, finish_step, 1)
+
+
+@pytest.mark.parametrize("failed_rank", [0, 1])
+def test_exception_on_one_rank_keeps_the_private_steps(federation, tmp_path, failed_rank):
+    directory = federation.enroll_site()
+
+    arguments = fail_beside_blocked_rank, tmp_path, directory, failed_rank
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    assert count_saved_steps(directory) == [5, 5]
+    assert not list(directory.glob("*conflict*"))
 
 
 @pytest.mark.parametrize(

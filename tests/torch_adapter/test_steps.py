@@ -59,3 +59,15 @@ def test_submit_reports_the_step_count(cluster, enroll_site, step_count, expecte
 
     (update,) = cluster.operator.get_record(number).ledger.updates
     assert update.step_count == expected_count
+
+
+def test_step_of_each_parameter_group_in_turn_counts_once():
+    """DeepSpeed's ZeRO steps so."""
+    model = torch.nn.Linear(2, 2)
+    optimizer = torch.optim.SGD([{"params": [x]} for x in model.parameters()])
+    counter, groups = StepCounter(model), optimizer.param_groups
+    for group in 3 * groups:
+        optimizer.param_groups = [group]
+        optimizer.step()
+
+    assert counter.step_count == 3

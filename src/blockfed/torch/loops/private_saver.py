@@ -24,6 +24,14 @@ class PrivateSaver:
         self._due_at = self._checked_at = -math.inf  # on the owner
         self._check_interval = self._boundaries_left = 1
 
+    def watch_shards(self, ranks: RankGroup) -> None:
+        """Also save when an exit gives up on a rank that is blocked in a step."""
+        if ranks.host_copy:
+            names = ranks.run_on_owner(self._list_names)
+            ranks.host_copy.watch_private_tensors(
+                names, lambda: self._save_blocks(time.monotonic())
+            )
+
     def record_boundary(self) -> None:
         """Call it on every rank at each boundary, before `Boundary.record_state`."""
         if self._ranks and self._ranks.host_copy:
@@ -34,7 +42,7 @@ class PrivateSaver:
     def _record_sharded_boundary(self, ranks: RankGroup) -> None:
         """The owner converts its deadline to a boundary count, so most steps need no collective."""
         assert ranks.host_copy is not None
-        ranks.host_copy.boundary_count += 1
+        ranks.host_copy.record_boundary()
         self._boundaries_left -= 1
         if self._boundaries_left:
             return
@@ -49,8 +57,11 @@ class PrivateSaver:
         return has_tensors and time.monotonic() >= self._due_at
 
     def _list_due_names(self) -> list[str]:
+        return self._list_names() if self._is_save_due() else []
+
+    def _list_names(self) -> list[str]:
         assert self._session is not None
-        return list(self._session.binding.private_tensors) if self._is_save_due() else []
+        return list(self._session.binding.private_tensors)
 
     def _save_blocks(self, started_at: float) -> None:
         if self._session:

@@ -104,6 +104,7 @@ class RoundRunner(Generic[Progress]):
         resources.callback(delattr, self, "constants")
         resources.callback(self.constants.log_changes_at_exit)
         self._private_saver = PrivateSaver(session, ranks)
+        self._private_saver.watch_shards(ranks)
         resources.callback(delattr, self, "_private_saver")
         ranks.observe_inputs(lambda: self.progress.session.selector)
 

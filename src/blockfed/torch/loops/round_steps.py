@@ -48,6 +48,8 @@ class RoundSteps(StepCounter):
     def finish_step(self) -> None:
         """Call it inside `defer_exit`, like the next two methods."""
         self._has_finish_step = True
+        if self._ranks.is_owner:  # master weights reach the module only after the optimizer's step
+            self._runner.progress.session.record_private_step()
         self._record_step_end()
         self._exit_if_due()
 

@@ -25,6 +25,7 @@ class StepCounter:
         self._model: nn.Module | None = model
         # DeepSpeed steps one optimizer with each of its parameter groups in turn.
         self._paths: WeakKeyDictionary[Optimizer, _PathsByIds] = WeakKeyDictionary()
+        self._last_paths: WeakKeyDictionary[Optimizer, frozenset[str]] = WeakKeyDictionary()
         observe_step_starts(self)
         observe_steps(self)
 
@@ -54,5 +55,8 @@ class StepCounter:
 
     def record_step(self, optimizer: Optimizer) -> None:
         paths = self.list_paths(optimizer)
-        self.step_count += bool(paths)
+        last_paths = self._last_paths.get(optimizer, frozenset())  # of its current step's groups
+        is_continued = bool(last_paths) and last_paths.isdisjoint(paths)
+        self._last_paths[optimizer] = last_paths | paths if is_continued else paths
+        self.step_count += bool(paths) and not is_continued
         self.stepped_paths |= paths

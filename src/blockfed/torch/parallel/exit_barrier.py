@@ -13,6 +13,7 @@ import operator
 import secrets
 import threading
 import time
+from collections.abc import Callable
 from datetime import timedelta
 from typing import Any, NamedTuple
 
@@ -75,6 +76,8 @@ class ExitBarrier:
         distributed.broadcast_object_list(keys, 0, self._group)
         self._exit_key = keys[0]
         self._rank, self._arrival_count = distributed.get_rank(), 0
+        # Runs on every rank's thread, with its group, if a rank does not leave in time.
+        self.on_timeout: Callable[[Any], None] | None = None
         self._left_at: float | None = None
         self._report: ExitReport | None = None
         self._final_states: list[_RankState] = []
@@ -129,6 +132,7 @@ class ExitBarrier:
         self._is_closed = True
         self._wakeup.set()
         self._thread.join()
+        self.on_timeout = None
         release_group(self._group)
 
     def _list_heartbeats(self) -> list[int]:
@@ -143,10 +147,19 @@ class ExitBarrier:
                     if all(state.report for state in states):
                         self._failure, self._final_states = None, states
                         return
-                    _validate_wait(states)
+                    self._check_timeout(states)
                 self._wakeup.wait(POLL_SECONDS)
         except (RuntimeError, ValueError) as error:  # the latter after `destroy_process_group`
             self._failure = str(error)
+
+    def _check_timeout(self, states: list[_RankState]) -> None:
+        try:
+            _validate_wait(states)
+        except RuntimeError:
+            if self.on_timeout:
+                with record_failure(self._group):
+                    self.on_timeout(self._group)
+            raise
 
     def _exchange_states(self) -> list[_RankState]:
         left_at = self._left_at

@@ -14,6 +14,7 @@ from blockfed.torch.module.last_binding import match_renamed_tensors
 from blockfed.torch.optim.edit_check import EditLog
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.optim.weight_copies import TensorWriter
+from blockfed.torch.parallel.boundary_shards import BoundaryShards
 from blockfed.torch.parallel.exit_barrier import NO_MATCH, BoundaryMatch, ExitBarrier, ExitReport
 from blockfed.torch.parallel.group_pool import GROUP_TIMEOUT, acquire_group
 from blockfed.torch.tensors.naming import is_sharded_tensor
@@ -34,11 +35,37 @@ class HostCopy:
         self._tensors: dict[str, Tensor] = {}
         self._versions: dict[str, int] = {}  # of `_tensors`, when they last equaled the model's
         self._averaged_names: set[str] = set()  # of the buffers that differ between the ranks
-        self.boundary_count = 0  # the caller counts them
+        self._boundary_count = 0
+        self._private_names: Collection[str] = ()  # in the schema
+        self._private_shards = BoundaryShards()
         self.edit_logs: list[EditLog] = []  # in the same order on every rank
         discover_optimizers()
         self.gather_tensors()
         self.exit_barrier = ExitBarrier()
+
+    def watch_private_tensors(
+        self, schema_names: Collection[str], save: Callable[[], None]
+    ) -> None:
+        """If an exit cannot gather the shards, `module` still gets these from the last boundary.
+
+        `save` then runs on the owner's barrier thread, because its main thread may be blocked.
+        """
+
+        def save_boundary(group: Any) -> None:
+            values = self._private_shards.gather_values(group)
+            if values and self._is_owner:
+                with torch.no_grad():
+                    for name, value in values.items():
+                        self._tensors[name].copy_(value)
+                save()
+
+        self._private_names = schema_names
+        self._watch_private_shards()
+        self.exit_barrier.on_timeout = save_boundary
+
+    def record_boundary(self) -> None:
+        self._boundary_count += 1
+        self._private_shards.record_boundary(self._boundary_count)
 
     def gather_tensors(self) -> None:
         """Copy the model's structure and values to `module`, one tensor at a time."""
@@ -49,6 +76,7 @@ class HostCopy:
                 copies[id(tensor)] = self._store_value(name, value, tensor)
         if self._is_owner:
             _copy_structure(self._model, self.module, copies)
+        self._watch_private_shards()
         for log in self.edit_logs:
             edits = [log.find_local_edits()] * self.group.size()
             distributed.all_gather_object(edits, edits[0], self.group)
@@ -56,14 +84,11 @@ class HostCopy:
 
     def gather_named_tensors(self, schema_names: Collection[str]) -> None:
         """Update the tensors with `schema_names` in `module`: all, or none if a rank fails."""
-        tensors, state = self._list_tensors(), self._model.state_dict(keep_vars=True)
-        ids = {id(state[name]) for name in match_renamed_tensors(schema_names, state).values()}
-        values = {}
-        for name, tensor in tensors.items():
-            if id(tensor) in ids:
-                value = self._gather_value(tensor)
-                if self._is_owner:
-                    values[name] = value.cpu()
+        tensors, values = self._list_tensors(), {}
+        for name, tensor in self._select_tensors(schema_names).items():
+            value = self._gather_value(tensor)
+            if self._is_owner:
+                values[name] = value.cpu()
         if self._is_owner:
             for name, value in values.items():
                 self._store_value(name, value, tensors[name])
@@ -84,7 +109,7 @@ class HostCopy:
             meshes = {tensor.device_mesh for tensor in tensors if is_sharded_tensor(tensor)}
             groups = [self.group, *(group for mesh in meshes for group in mesh.get_all_groups())]
             names = frozenset(group.group_name for group in groups)
-            report = ExitReport(match, self.boundary_count, step_count, has_failed, names)
+            report = ExitReport(match, self._boundary_count, step_count, has_failed, names)
             match = self.exit_barrier.wait_for_ranks(report)
             gather()
         except RuntimeError as error:
@@ -139,6 +164,15 @@ class HostCopy:
         state = self._model.state_dict(keep_vars=True)
         names = {id(value): name for name, value in state.items() if isinstance(value, Tensor)}
         return {name: state[name] for name in names.values()}
+
+    def _select_tensors(self, schema_names: Collection[str]) -> dict[str, Tensor]:
+        state = self._model.state_dict(keep_vars=True)
+        ids = {id(state[name]) for name in match_renamed_tensors(schema_names, state).values()}
+        return {name: tensor for name, tensor in self._list_tensors().items() if id(tensor) in ids}
+
+    def _watch_private_shards(self) -> None:
+        if self._private_names:
+            self._private_shards.watch_tensors(self._select_tensors(self._private_names))
 
     def _store_value(self, name: str, value: Tensor, original: Tensor) -> Tensor:
         stored = self._tensors.get(name)
