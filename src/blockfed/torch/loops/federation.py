@@ -128,7 +128,9 @@ def _run_rounds(
     def is_budget_spent() -> bool:
         """Sending earlier steps costs no further budget."""
         privacy = runner.progress.session.privacy
-        if is_spent := bool(privacy and not privacy.has_budget() and not runner.progress.saved):
+        if not privacy or privacy.has_budget():
+            return False
+        if is_spent := not runner.progress.saved or privacy.is_overspent():
             logger.warning("the privacy budget is spent, so this site starts no further round")
         return is_spent
 

@@ -39,6 +39,11 @@ class PrivateSession:
     def has_budget(self) -> bool:
         return self.guard.ledger.can_charge_step(self.guard.mechanism)
 
+    def is_overspent(self) -> bool:
+        """Return whether no step can be sent, as after the training of a copy of the directory."""
+        ledger = self.guard.ledger
+        return ledger.compute_spent_epsilon() > ledger.read_budget().epsilon
+
     def validate_example_counts(self, example_counts: Mapping[str, int]) -> None:
         _require_counts("example_counts", example_counts, self._budget.example_counts)
 
