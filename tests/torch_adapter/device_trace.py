@@ -83,6 +83,7 @@ def trace_device(model):
 
     for tensor in model.state_dict().values():
         mark_tensor(tensor)
+    del tensor  # it would keep its storage allocated
     is_cpu = property(lambda tensor: not is_marked(tensor))
     with (
         patch.multiple(Tensor, create=True, cpu=copy_to_host, to=move_tensor, is_cpu=is_cpu),

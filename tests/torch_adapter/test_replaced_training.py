@@ -174,19 +174,6 @@ def test_new_module_with_an_appended_private_block_is_no_checkpoint(tmp_path, ha
     assert not list(tmp_path.glob("*conflict*"))
 
 
-def test_buffer_that_the_federation_has_as_a_parameter_is_not_sent(tmp_path):
-    with EditFederation(tmp_path, model := create_model(weight=(4,), usage=(4,))) as federation:
-        module = nn.Module()
-        module.weight = model.weight
-        module.register_buffer("usage", torch.ones(4))
-        with enter_round(module, federation.site_directory) as training_round:
-            take_steps(module.weight, 1)
-            module.usage *= 0.1
-
-            with pytest.raises(ConfigurationError, match=r"buffers 'usage'.* model\.buffers"):
-                training_round.submit(COUNTS)
-
-
 @pytest.fixture
 def own_federation(tmp_path):
     with step_model.StepFederation(tmp_path) as federation:

@@ -278,7 +278,7 @@ def test_mixed_model_is_trained(cluster, site_directory, tmp_path, train_model):
 
 
 @pytest.mark.parametrize("train_model", [train_in_rounds, train_continuously])
-def test_changed_buffer_that_a_file_made_a_parameter_is_reported(tmp_path, caplog, train_model):
+def test_changed_buffer_that_a_file_made_a_parameter_is_refused(tmp_path, train_model):
     model, path = nn.Sequential(nn.Linear(4, 2)), tmp_path / "model.pt"
     model.register_buffer("prototypes", torch.ones(2))
     model.register_buffer("frequencies", torch.ones(2))
@@ -288,9 +288,10 @@ def test_changed_buffer_that_a_file_made_a_parameter_is_reported(tmp_path, caplo
         write_config(tmp_path, "*"), path, tmp_path / "cluster", replica_count=1, worker_count=1
     ) as cluster:
         model.register_forward_hook(lambda module, _, output: output * module.prototypes.mul_(0.5))
-        train_model(model, optimizer, cluster.enroll_site("site"))
+        with pytest.raises(ConfigurationError, match="buffers 'prototypes', which the federation"):
+            train_model(model, optimizer, cluster.enroll_site("site"))
 
-    assert "buffers 'prototypes' like those of parameters" in caplog.text
+        assert not cluster.operator.get_record(cluster.close_round()).ledger.updates
 
 
 def test_extension_stores_a_tie_once_and_within_one_block(tmp_path):

@@ -57,12 +57,16 @@ class SiteProgress:
         """Reduce `saved` to the part that applies to `base`, and start counting from there."""
         session, status, examples = self.session, self.info.status, self.limiter.examples
         record = self.saved.record if self.saved else ProgressRecord(base=self.base.id)
+        foreign_blocks: frozenset[str] = frozenset()
         if session.progress_store.has_trained_blocks and self._has_foreign_update(record):
-            log_drop(record.trained_blocks.difference(record.kept_blocks), FOREIGN_UPDATE_REASON)
-            record = record.replace(trained_blocks=frozenset())
+            foreign_blocks, record = (
+                record.trained_blocks,
+                record.replace(trained_blocks=frozenset()),
+            )
         outcome, blocks = self._outcomes.get(record.update_id), self._list_usable_blocks()
         is_pending = bool(session.pending_submissions)
         self._plan = plan = plan_merge(record, outcome, self.base, status, blocks, is_pending)
+        log_drop(foreign_blocks - plan.source.blocks, FOREIGN_UPDATE_REASON)
         for reason in sorted(set(plan.block_drop_reasons.values())):
             log_drop([k for k, text in plan.block_drop_reasons.items() if text == reason], reason)
         self.limiter.start_round()
