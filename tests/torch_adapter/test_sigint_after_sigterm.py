@@ -94,7 +94,7 @@ def test_round_is_saved_after_sigint_in_the_sigterm_handler(federation, start_pr
 
 def interrupt_gather(rank, directory, site_directory):
     join_process_group(rank, directory)
-    raise_signals_before(RankGroup, "_read_published_inputs", signal.SIGINT)
+    raise_signals_before(RankGroup, "gather_after_interruption", signal.SIGINT)
     mesh = torch.distributed.init_device_mesh("cpu", (2,))
     model = torch.distributed.fsdp.fully_shard(StepModel(), mesh=mesh)
     for _ in join_federation(model, site_directory):

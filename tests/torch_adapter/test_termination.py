@@ -127,13 +127,13 @@ def terminate_next_save(is_slow):
     """SIGTERM arrives in the save at the loop's end. With `is_slow`, its timeout expires there."""
     save_state = SiteSession.save_after_interruption
 
-    def save_after_signal(session):
+    def save_after_signal(*arguments):
         if not is_slow:
             termination._wait_seconds = 2 * TIMEOUT
         signal.raise_signal(signal.SIGTERM)
         if is_slow:
             termination._timer.join()
-        save_state(session)
+        save_state(*arguments)
 
     SiteSession.save_after_interruption = save_after_signal
 
