@@ -337,7 +337,10 @@ class Site:
         except asyncio.CancelledError:  # so that `pending_updates` has it when the caller returns
             await asyncio.wait([task], timeout=STORE_GRACE_SECONDS)
             raise
-        return task.result()
+        try:
+            return task.result()
+        finally:
+            del task  # its error's traceback would keep the caller's tensors in a cycle
 
     async def report_evaluation(self, request: EvaluationRequest) -> None:
         request = await asyncio.to_thread(self._egress.authorize_evaluation, request)
