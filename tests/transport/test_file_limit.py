@@ -5,8 +5,9 @@ import asyncio
 import pytest
 
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Peer, Role, Router
 from blockfed.transport.file_limit import FileLimit
-from blockfed.transport.http import server, site_connections
+from blockfed.transport.http import admission_queue, server, site_connections
 from blockfed.transport.http.client import HttpNetwork
 from tests.transport.harness import WORKER, issue_credentials, send_request, start_pair
 
@@ -66,3 +67,36 @@ def test_site_releases_its_descriptor_after_a_long_poll_only_at_the_limit(tmp_pa
                 await send_request(pair.network, pair.address, "call")
 
     asyncio.run(scenario())
+
+
+def test_free_descriptors_go_to_the_sites_that_were_refused_first(monkeypatch):
+    monkeypatch.setattr(site_connections, "SITE_RETRY_SECONDS", 3600)
+    monkeypatch.setattr(site_connections, "SWEEP_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(admission_queue, "ACTIVE_SECONDS", 3600)
+    monkeypatch.setattr(FileLimit, "descriptor_count", 8)  # the reserve has two
+    connections = site_connections.SiteConnections(Router(lambda _: None), FileLimit())
+    peers = [Peer(Role.SITE, f"site-{index}", "id") for index in range(6)]
+
+    async def admit_sites(candidates):
+        sweeps = asyncio.create_task(connections.run())
+        for _ in range(3):
+            await asyncio.sleep(0)
+        sweeps.cancel()
+        return [peer for peer in candidates if not connections.admit_connection(peer, 0)]
+
+    assert all(connections.admit_connection(peer, 7) for peer in peers[:5])
+
+    assert asyncio.run(admit_sites(peers[::-1])) == [peers[1], peers[0]]
+    assert asyncio.run(admit_sites(peers[:1:-1])) == [peers[3], peers[2]]
+    assert asyncio.run(admit_sites(peers[4:])) == peers[4:]
+
+
+def test_site_that_stopped_retrying_delays_no_other():
+    queue = admission_queue.AdmissionQueue()
+    absent, first, second = (Peer(Role.SITE, name, "id") for name in "abc")
+    for peer, refused_at in ((absent, 0), (first, 10), (second, 11)):
+        queue.record_refusal(peer, refused_at)
+
+    queue.select_sites(1, 12)
+
+    assert [queue.is_eligible(peer) for peer in (absent, first, second)] == [True, True, False]

@@ -14,6 +14,7 @@ from blockfed.protocol.rpc import Peer, ReplacedKeyError, Router
 from blockfed.transport.connections.cpu_budget import CpuBudget
 from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.file_limit import FileLimit
+from blockfed.transport.http.admission_queue import AdmissionQueue
 
 SWEEP_INTERVAL_SECONDS = 1.0
 LONG_REQUEST_SECONDS = 3.0  # below the duration of every long poll
@@ -29,6 +30,7 @@ class SiteConnections:
         self._file_limit = file_limit
         self._exhausted_until = -math.inf
         self._refused_until: dict[Peer, float] = {}
+        self._queue = AdmissionQueue()
         self._streams: dict[Peer, dict[asyncio.Task[None], TlsStream]] = {}
 
     def admit_connection(self, peer: Peer, descriptor: int) -> RequestError | None:
@@ -37,9 +39,14 @@ class SiteConnections:
             return error
         if is_reserved := peer.is_external and self._file_limit.is_reserved(descriptor):
             self.request_descriptors()
-        if is_reserved or time.monotonic() < self._refused_until.get(peer, -math.inf):
+        now = time.monotonic()
+        is_exhausted = peer.is_external and now < self._exhausted_until
+        must_wait = is_exhausted and not self._queue.is_eligible(peer)
+        if is_reserved or must_wait or now < self._refused_until.get(peer, -math.inf):
+            self._queue.record_refusal(peer, now)
             detail = "the server is at its limit of open files, which its operator must raise"
             return RequestError(ErrorCode.UNAVAILABLE, detail)
+        self._queue.record_admission(peer)
         streams = self._streams.get(peer, {})
         if len(streams) >= MAX_CONNECTIONS:
             self.close_stalled_connections(peer)
@@ -66,6 +73,7 @@ class SiteConnections:
         is_long = peer.is_external and request_seconds >= LONG_REQUEST_SECONDS
         if must_close := is_long and now < self._exhausted_until:
             self._refused_until[peer] = now + SITE_RETRY_SECONDS
+            self._queue.remove_site(peer)
         return must_close
 
     def close_stalled_connections(self, peer: Peer) -> None:
@@ -96,6 +104,7 @@ class SiteConnections:
             for peer, tasks in self._streams.items() if has_changed else ():
                 for task in tasks if self._find_revocation(peer) else ():
                     task.cancel()
+            self._queue.select_sites(self._file_limit.reserved_count, time.monotonic())
             if time.monotonic() < self._exhausted_until:
                 self._close_idle_connections(self._file_limit.reserved_count)
 
