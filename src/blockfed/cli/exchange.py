@@ -1,7 +1,8 @@
 """A site's round through safetensors files."""
 
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import contextmanager
+from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -29,6 +30,7 @@ from blockfed.site.exchange import TrainedFile, read_base_version, write_base_fi
 from blockfed.site.private_versions import SiteReader
 from blockfed.site.updates.block_changes import BlockChange, BlockClassifier
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
+from blockfed.site.updates.master_weights import UnroundedTensors, infer_base_dtype
 
 Number = TypeVar("Number", int, float)
 
@@ -40,6 +42,11 @@ NAME_REMEDY = (
 WaitOption = Annotated[
     float | None, typer.Option(min=0, help="Seconds for each wait. Default: no limit.")
 ]
+
+
+class BaseDtype(StrEnum):
+    BF16 = "bfloat16"
+    F16 = "float16"
 
 
 @contextmanager
@@ -138,6 +145,10 @@ def submit_update(
     base: Annotated[
         Path | None, typer.Option(help="The fetched file, if the trainer dropped its metadata.")
     ] = None,
+    base_dtype: Annotated[
+        BaseDtype | None,
+        typer.Option(help="The dtype of the module from which float32 master weights were copied."),
+    ] = None,
     metric: Annotated[
         list[str] | None, typer.Option(metavar="NAME=X", help="A training metric. Repeatable.")
     ] = None,
@@ -164,7 +175,9 @@ def submit_update(
     if is_dry_run:
         dry_run = DryRun(site_directory, training_script=script or False)
         version = dry_run.open_version(base_id)
-        arguments |= _select_blocks(dry_run.schema, version, trained_file, example_counts)
+        arguments |= _select_blocks(
+            dry_run.schema, version, trained_file, example_counts, base_dtype
+        )
         preview = dry_run.preview_update(**arguments)
         print_result(preview, str(preview), as_json)
         return
@@ -174,7 +187,7 @@ def submit_update(
     ):
         version = client.reopen_version(base_id, timeout=timeout, on_progress=on_progress)
         arguments |= _select_blocks(
-            client.get_schema(timeout), version, trained_file, example_counts
+            client.get_schema(timeout), version, trained_file, example_counts, base_dtype
         )
         try:
             submission = client.submit_update(**arguments, timeout=timeout, on_progress=on_progress)
@@ -201,11 +214,24 @@ def submit_update(
 
 
 def _select_blocks(
-    schema: Schema, version: Version, trained_file: Path, example_counts: dict[str, int]
+    schema: Schema,
+    version: Version,
+    trained_file: Path,
+    example_counts: dict[str, int],
+    base_dtype: BaseDtype | None,
 ) -> dict[str, Any]:
     """Return the arguments of `Client.submit_update` for the changed blocks that have examples."""
-    tensors = TrainedFile(trained_file, schema)
+    tensors: Mapping[str, Any] = TrainedFile(trained_file, schema)
     block_counts = compute_block_counts(schema, example_counts)
+    dtype = (
+        base_dtype.name
+        if base_dtype
+        else infer_base_dtype(schema, version.tensors, tensors, block_counts)
+    )
+    if dtype:
+        tensors = UnroundedTensors(
+            schema, version.tensors.get, tensors, dtype, is_inferred=not base_dtype
+        )
     explicit_blocks = list_explicit_blocks(schema, example_counts)
     classifier = BlockClassifier(schema, version.tensors.__getitem__, tensors.__getitem__)
     absent_blocks = schema.list_absent_blocks(version.tensors.keys() & set(tensors))

@@ -23,6 +23,7 @@ from blockfed.site.submission.outbox import Outbox
 from blockfed.site.submission.update_builder import UpdateBuilder
 from blockfed.site.training_script import TrainingScript, compute_script_digest
 from blockfed.site.updates.frozen_base import list_inexact_tensors, validate_rounding
+from blockfed.site.updates.master_weights import remove_base_rounding
 from blockfed.site.updates.precision import list_precisions
 from blockfed.site.updates.tensor_summary import TensorSummary, summarize_tensors
 from blockfed.storage.temporary_directory import create_temporary_directory
@@ -146,6 +147,7 @@ class DryRun:
         if profile.is_masked:  # the mask's weights, scale and widths would need a server
             chunks = (layout.chunks[index] for index in sizes)
             sizes = {chunk.index: chunk.size * (1 + chunk.can_be_wide) for chunk in chunks}
+        tensors = remove_base_rounding(layout, base, tensors, example_counts)
         guard, ledger = EgressGuard(self.directory), self._ledger
         return UpdatePreview(
             policy_digest=guard.check_update(record, is_charged=ledger is not None).digest,

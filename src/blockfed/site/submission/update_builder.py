@@ -27,6 +27,7 @@ from blockfed.site.updates.frozen_statistics import (
     find_changed_variances,
     validate_frozen_statistics,
 )
+from blockfed.site.updates.master_weights import remove_base_rounding
 
 _METRICS_ADAPTER: TypeAdapter[dict[str, float]] = TypeAdapter(Metrics)
 
@@ -78,15 +79,16 @@ class UpdateBuilder:
     ) -> tuple[DeltaEncoder, OutboxEntry, Path]:
         """Return the encoder, with its faults, and the result of `Outbox.encode_update`. Blocks."""
         profile, layout, counts = self._profile, self._profile.layout, self._example_counts
+        tensors = remove_base_rounding(layout, base, self._tensors, counts)
         # An update of only frozen blocks is sent, because its caller waits for an outcome.
         sent_blocks = counts.keys() - profile.frozen_blocks
         changed_tables = find_changed_tables(
-            layout, base, self._tensors, sent_blocks or counts, self._lookup_tables
+            layout, base, tensors, sent_blocks or counts, self._lookup_tables
         )
         self._policy_file.check_lookup_tables(changed_tables)
         changed_variances = find_changed_variances(layout, base, self._tensors, profile.modalities)
         validate_frozen_statistics(changed_variances)
-        arguments = layout, base, self._tensors, counts, self._buffer_only_blocks
+        arguments = layout, base, tensors, counts, self._buffer_only_blocks
         is_size_fixed = self._policy_file.policy.fixed_upload_size
 
         def write_draft(encoder: DeltaEncoder) -> tuple[DeltaEncoder, OutboxEntry, Path]:
