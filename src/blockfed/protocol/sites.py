@@ -186,6 +186,7 @@ class Outcome(Record):
     counted_blocks: list[str]
     held_blocks: list[str]
     blocks_below_threshold: list[str] = []  # those of `held_blocks` that had too few examples
+    outlier_blocks: Annotated[list[str], OMIT_IF_EMPTY] = []  # those that this update has held
     # Neither counted nor in `held_blocks`, whose progress a site of any release would offer again.
     frozen_blocks: Annotated[list[str], OMIT_IF_EMPTY] = []
 

@@ -272,6 +272,9 @@ class UpdateDelivery:
                         return counted.outcome
             raise
         await wait_until_stored()
+        if outcome.outlier_blocks:  # the next job must not offer that progress again
+            update_id = update.declaration.update_id
+            await asyncio.to_thread(record_refused_update, self._directory, update_id)
         await asyncio.to_thread(self._remove_entry, update.entry)
         if outcome.blocks_below_threshold:
             logger.warning(

@@ -93,6 +93,7 @@ async def find_committed_update(
         counted_blocks=[name for name in update.example_counts if name not in held_blocks],
         held_blocks=[name for name in held_blocks if name not in frozen_blocks],
         frozen_blocks=frozen_blocks,
+        outlier_blocks=[b for b in held_blocks if site in record.ledger.blocks[b].outlier_sites],
         blocks_below_threshold=[
             name
             for name in held_blocks
