@@ -115,3 +115,37 @@ def test_moments_do_not_determine_a_concealed_count(report_values, tmp_path, mis
         assert abs(round(count * mean) / count - mean) <= abs(ages.mean() - mean)
     assert (mean, deviation) == pytest.approx((ages.mean(), ages.std()), abs=deviation / 35)
     assert mean != ages.mean()
+
+
+def test_renamed_feature_reveals_no_single_value(report_values, tmp_path, caplog):
+    summary = report_values(VALUES)
+
+    def report_renamed(values):
+        return prepare_report(tmp_path, {"xray": 100}, {"y": values}, None).report.features
+
+    assert report_renamed([*VALUES[1:], 123.4]) == {}
+    assert "feature 'y' is omitted: fewer than 11 of its values differ from" in caplog.text
+    assert report_renamed(VALUES) == {"y": summary}
+    assert report_renamed([*VALUES[11:], *range(200, 211)])["y"] != summary
+
+
+@pytest.mark.parametrize(("edge", "expected_names"), [(61, ["x"]), (80, ["x", "y"])])
+def test_two_features_of_the_same_values_need_distant_edges(tmp_path, edge, expected_names):
+    features, bins = {"x": VALUES, "y": VALUES}, {"x": [60], "y": [edge]}
+
+    report = prepare_report(tmp_path, {"xray": 100}, features, bins).report
+
+    assert list(report.features) == expected_names
+
+
+@pytest.mark.parametrize(("value_count", "example_count"), [(25, 40), (50, 100), (80, 70)])
+def test_unrelated_features_with_similar_counts_are_all_sent(tmp_path, value_count, example_count):
+    generator = np.random.default_rng(0)
+    features = {f"flag_{n}": np.arange(example_count) < n for n in (15, 17)}
+    features |= {
+        f"score_{i}": generator.integers(value_count, size=example_count) for i in range(20)
+    }
+
+    report = prepare_report(tmp_path, {"xray": example_count}, features, None).report
+
+    assert report.features.keys() == features.keys()

@@ -6,6 +6,7 @@ See journal/bug-repeated-statistics.md.
 import hashlib
 import logging
 from collections.abc import Sequence
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,8 @@ HISTORY_FILE_NAME = "statistics-history.json"
 LEGACY_FILE_NAME = "statistics.json"  # only release 0.4.0 wrote it
 BUCKET_COUNT = 4096
 MAX_SUMMARY_COUNT = 32  # of one feature
+# With fewer distinct values, as in flags and scores, unrelated features have similar counts.
+MIN_IDENTIFYING_VALUE_COUNT = 44
 
 logger = logging.getLogger(__name__)
 
@@ -33,15 +36,12 @@ class _Fingerprint(Record):
     digest: str
     bucket_counts: dict[int, int]  # of the values' hashes
 
-    def count_changes(self, other: "_Fingerprint") -> int:
-        """Return a lower bound on the values that were added, removed or replaced."""
-        return max(
-            sum(max(0, count - second.get(bucket, 0)) for bucket, count in first.items())
-            for first, second in (
-                (self.bucket_counts, other.bucket_counts),
-                (other.bucket_counts, self.bucket_counts),
-            )
+    def has_more_values(self, other: "_Fingerprint", value_count: int) -> bool:
+        """Return whether at least `value_count` of these values are certainly not in `other`."""
+        excesses = (
+            max(0, n - other.bucket_counts.get(i, 0)) for i, n in self.bucket_counts.items()
         )
+        return any(total >= value_count for total in accumulate(excesses))
 
 
 class _Release(Record):
@@ -88,11 +88,15 @@ def release_summary(
     similar = [x for x in releases if _is_similar(x, fingerprint, len(values), minimum)]
     reusable = [x for x in similar if x.policy_limits == limits]
     release = next((x for x in reusable if x.edges == edges), None)
+    distinct_count = len(fingerprint.bucket_counts)  # another name may have the same quantity
+    if not release and distinct_count >= max(MIN_IDENTIFYING_VALUE_COUNT, 4 * minimum):
+        others = (x for key, group in history.features.items() if key != name for x in group)
+        similar += [x for x in others if _is_similar(x, fingerprint, len(values), minimum)]
     cause = ""
     if any((x.fingerprint, x.example_count) != (fingerprint, len(values)) for x in similar):
-        cause = f"fewer than {minimum} of its values have changed since an earlier report"
+        cause = f"fewer than {minimum} of its values differ from those of an earlier summary"
     elif not release and any(_has_small_gap(values, x.edges, edges, minimum) for x in similar):
-        cause = f"fewer than {minimum} examples lie between a bin edge and one of an earlier report"
+        cause = f"fewer than {minimum} examples lie between a bin edge and an earlier summary's"
     elif len(values) < minimum:
         cause = f"it has fewer than {minimum} examples"
     if cause:
@@ -120,7 +124,10 @@ def _is_similar(
         return False
     if release.fingerprint.digest == fingerprint.digest:
         return abs(example_count - release.example_count) < minimum
-    return release.fingerprint.count_changes(fingerprint) < minimum
+    return not (
+        release.fingerprint.has_more_values(fingerprint, minimum)
+        or fingerprint.has_more_values(release.fingerprint, minimum)
+    )
 
 
 def _has_small_gap(
