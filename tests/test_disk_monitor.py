@@ -93,3 +93,23 @@ def test_probe_reports_a_full_and_a_slow_disk_until_they_recover(
 
     asyncio.run(run_probes())
     assert not list(tmp_path.iterdir())
+
+
+def test_open_file_limit_is_no_disk_fault(tmp_path, clock, monkeypatch):
+    monitor, calls = DiskMonitor(tmp_path), []
+
+    def raise_file_limit():
+        calls.append(None)
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    async def run_probes():
+        task = asyncio.create_task(monitor.run_probes())
+        await wait_until(lambda: len(calls) > 2)
+        await cancel_tasks([task])
+
+    with pytest.raises(OSError, match="Too many open files"):
+        asyncio.run(monitor.run_access(raise_file_limit, 1))
+    monkeypatch.setattr(monitor, "_write_probe", raise_file_limit)
+    asyncio.run(run_probes())
+
+    assert monitor.find_alert() is None

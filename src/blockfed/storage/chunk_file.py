@@ -40,9 +40,12 @@ class ChunkFile:
         return memoryview(os.pread(self.descriptor, size, chunk.offset))
 
     def write_chunk(self, chunk: Chunk, payload: memoryview) -> None:
+        self.write_content(chunk.offset, payload)
+
+    def write_content(self, offset: int, payload: memoryview) -> None:
         if payload and sys.platform == "linux":  # ext4 then needs a third less CPU time to write
-            os.posix_fallocate(self.descriptor, chunk.offset, len(payload))
+            os.posix_fallocate(self.descriptor, offset, len(payload))
         written = 0
         while written < len(payload):
             piece = payload[written : written + WRITE_BYTES]
-            written += os.pwrite(self.descriptor, piece, chunk.offset + written)
+            written += os.pwrite(self.descriptor, piece, offset + written)

@@ -9,6 +9,7 @@ fault for 15 s. That time quadruples with each repetition, up to 10 minutes.
 """
 
 import asyncio
+import errno
 import logging
 import math
 import os
@@ -32,6 +33,7 @@ MIN_ACCESS_BYTES = 1 << 20  # a smaller access counts as this size
 # Only new accesses show the end of such a fault, so it expires. A repeated one lasts longer.
 MIN_FAULT_SECONDS = 15
 MAX_FAULT_SECONDS = 600
+FILE_LIMIT_ERRORS = (errno.EMFILE, errno.ENFILE)  # no evidence about the disk
 
 Result = TypeVar("Result")
 
@@ -64,7 +66,8 @@ class DiskMonitor:
         try:
             return await asyncio.to_thread(access)
         except OSError as error:
-            self._record_fault(f"the disk of {self.directory} fails: {error}")
+            if error.errno not in FILE_LIMIT_ERRORS:
+                self._record_fault(f"the disk of {self.directory} fails: {error}")
             raise
         finally:
             self._completed_bytes += max(size, MIN_ACCESS_BYTES)
@@ -77,10 +80,11 @@ class DiskMonitor:
             try:
                 await asyncio.to_thread(self._write_probe)
             except OSError as error:
-                probe_error = f"the disk of {self.directory} fails: {error}"
-                if self._probe_error is None:
-                    logger.error("%s", probe_error)
-                self._probe_error = probe_error
+                if error.errno not in FILE_LIMIT_ERRORS:
+                    probe_error = f"the disk of {self.directory} fails: {error}"
+                    if self._probe_error is None:
+                        logger.error("%s", probe_error)
+                    self._probe_error = probe_error
             else:
                 self._probe_error = None
             self._was_probe_slow = self._is_probe_overdue()

@@ -3,12 +3,10 @@
 import asyncio
 import contextlib
 import math
-import threading
 from collections import defaultdict
 from collections.abc import Callable, Container, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 
 from blockfed.aggregation.value_range import describe_buffer_fault, describe_norm_fault
 from blockfed.codec.kernels import compute_payload_squared_norm, encode_values, has_fused_norm
@@ -22,8 +20,8 @@ from blockfed.protocol.rpc import FrameHeader
 from blockfed.protocol.sites import Grant, SequenceId
 from blockfed.protocol.workers import FoldMember, StagedSummary
 from blockfed.server.worker.speculation import SpeculativeSums, StagedSum
-from blockfed.storage.chunk_file import ChunkFile
 from blockfed.storage.disk_monitor import DiskMonitor
+from blockfed.storage.spill_file import SpilledPayload, SpillStore
 
 MEASUREMENT_TURN_BYTES = 200 << 20  # of float32, or about 20 ms; shorter turns delay the batch
 CHUNK_OVERHEAD_BYTES = 32 << 10  # decoded in the time that the interpreter takes for a chunk
@@ -56,12 +54,13 @@ class StagedChunk:
     chunk: Chunk
     encoding: Encoding
     size: int
-    payload: Payload | None  # None: in `weighted_sum`, or else in the spill file
+    payload: Payload | None  # None: in `weighted_sum`, or else in `spilled_payload`
     checksum: int
     is_foreign: bool  # another worker owned the chunk when it arrived
     squared_norm: float | None = None  # None: not measured yet, so `payload` is set
     weighted_sum: StagedSum | None = None
     buffer_fault: str | None = None
+    spilled_payload: SpilledPayload | None = None
 
     def measure_squared_norm(self) -> float:
         if self.squared_norm is None:
@@ -91,26 +90,9 @@ class StagedUpload:
         self.grant = grant
         self.chunks: dict[int, StagedChunk] = {}
         self.spilling_indexes: set[int] = set()
-        self.spill_file: ChunkFile | None = None
         self.stream_count = 0
         self.discarded_chunk_count = 0  # since the last staged chunk
         self.group_id: SequenceId | None = None
-        self._spill_file_lock = threading.Lock()
-
-    def write_spilled_chunk(self, directory: Path, chunk: Chunk, payload: memoryview) -> None:
-        """Runs in a thread, because even the creation of a file can block on a slow disk."""
-        with self._spill_file_lock:
-            self.spill_file = self.spill_file or ChunkFile.create_anonymous(directory)
-        self.spill_file.write_chunk(self.locate_chunk(chunk), payload)
-
-    def locate_chunk(self, chunk: Chunk) -> Chunk:
-        return chunk.locate_payload(bool(self.grant.declaration.wide_chunks))
-
-    def release_spill_file(self) -> None:
-        """Free the disk space once sums have replaced every spilled chunk."""
-        is_spilled = (c.payload is None and not c.weighted_sum for c in self.chunks.values())
-        if self.spill_file and not self.spilling_indexes and not any(is_spilled):
-            self.spill_file = None
 
     def summarize_chunks(
         self, owned_indexes: Container[int], delegated_indexes: Container[int]
@@ -180,6 +162,7 @@ class Staging:
         self._memory_budget = memory_budget
         self._disk_budget = disk_budget
         self._disk = disk
+        self._spill_store = SpillStore()
         self._foreign_budget = foreign_budget
         self._foreign_bytes = 0
         self._speculative_sums = SpeculativeSums()
@@ -218,7 +201,7 @@ class Staging:
             staged.buffer_fault = describe_buffer_fault(chunk, payload.content)
         if is_spilled:
             staged.payload = None
-            await self._spill_chunk(upload, chunk, payload.content)
+            staged.spilled_payload = await self._spill_chunk(upload, chunk, payload.content)
         check()
         upload.chunks[chunk.index] = staged
         self._update_usage(staged, 1)
@@ -290,7 +273,6 @@ class Staging:
             upload = self.uploads[upload_id]
             upload.group_id = group_id
             upload.chunks[chunk.index] = staged.replace_payload(weighted_sum)
-            upload.release_spill_file()
             self._update_usage(staged, -1)
 
     def remove_uploads(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
@@ -321,8 +303,8 @@ class Staging:
 
     async def _read_spilled_payload(self, upload_id: SequenceId, staged: StagedChunk) -> Payload:
         chunk, upload = staged.chunk, self.uploads.get(upload_id)
-        if upload and upload.spill_file:
-            read = partial(upload.spill_file.read_upload, upload.locate_chunk(chunk), staged.size)
+        if upload and staged.spilled_payload:
+            read = staged.spilled_payload.read_content
             with contextlib.suppress(OSError):
                 content = await self._disk.run_access(read, staged.size)
                 if compute_chunk_checksum(chunk.index, content) == staged.checksum:
@@ -351,7 +333,9 @@ class Staging:
             if other is not upload
         )
 
-    async def _spill_chunk(self, upload: StagedUpload, chunk: Chunk, payload: memoryview) -> None:
+    async def _spill_chunk(
+        self, upload: StagedUpload, chunk: Chunk, payload: memoryview
+    ) -> SpilledPayload:
         if self.disk_bytes + len(payload) > self._disk_budget and not self._may_exceed_budget(
             upload
         ):
@@ -360,8 +344,8 @@ class Staging:
         self.peak_disk_bytes = max(self.peak_disk_bytes, self.disk_bytes)
         upload.spilling_indexes.add(chunk.index)
         try:
-            write = partial(upload.write_spilled_chunk, self._disk.directory, chunk, payload)
-            await self._disk.run_access(write, len(payload))
+            write = partial(self._spill_store.write_payload, self._disk.directory, payload)
+            return await self._disk.run_access(write, len(payload))
         except OSError as error:
             raise RequestError(ErrorCode.STORAGE_FULL, f"cannot spill a chunk: {error}") from None
         finally:
