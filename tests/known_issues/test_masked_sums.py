@@ -6,8 +6,14 @@ import numpy as np
 import pytest
 
 from blockfed import Client, UpdateRefusedError
-from blockfed.codec.masked import mask_values
+from blockfed.codec.masked import compute_scale, mask_values
 from blockfed.protocol import masks
+from tests.cluster.test_secure_aggregation import (
+    MAX_DELTA,
+    commit_small_values,
+    override_parameters,
+    start_federation,
+)
 from tests.deterministic.masked import MaskAuditor
 from tests.deterministic.test_masked_rounds import (
     crash_workers,
@@ -16,6 +22,7 @@ from tests.deterministic.test_masked_rounds import (
 )
 from tests.deterministic.test_operator_commands import delay_commit, wait_for_record
 from tests.masks.harness import PARAMETERS, TIMEOUT, ServiceClient, create_cluster
+from tests.masks.test_release_rules import set_weight_limit
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
@@ -105,3 +112,35 @@ def test_block_advances_beside_a_dominant_site_although_its_sites_skip_rounds(tm
             record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
 
     assert get_hold_reasons(record) == {}
+
+
+def test_each_value_below_one_unit_is_kept_beside_a_narrow_update(tmp_path):
+    delta_ratios, _ = commit_small_values(tmp_path, narrow_count=1)
+
+    np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)
+
+
+def test_each_value_below_one_unit_is_kept_beside_an_unchanged_tensor(tmp_path):
+    with start_federation(tmp_path) as masked, override_parameters(wide_chunks=""):
+        base = masked.fetch_version().tensors
+        delta = np.float32(0.4 * compute_scale(MAX_DELTA, masked.parameters.weight_capacity))
+        for index, factor in enumerate([0, 1.5, 1.5]):
+            changes = {"fusion.weight": base["fusion.weight"] + factor * delta}
+            masked.submit_update(index, 1, base | changes)
+        if masked.close_round()[0]:
+            pytest.fail("the block is held")  # not the expected failure
+        deltas = masked.fetch_version().tensors["fusion.weight"] - base["fusion.weight"]
+
+    np.testing.assert_allclose(deltas / delta, 1, rtol=0.1)
+
+
+def test_delayed_seal_of_a_discarded_round_ends_no_previous_weight_limit(tmp_path):
+    """A rollback commits version 6 while the seal of round 6 waits at a paused node."""
+    with create_cluster(tmp_path) as cluster, (service := ServiceClient(cluster)).administrator:
+        delayed_envelopes, (name,) = service.build_envelopes(3), service.register_sites(1)
+        accepted_envelope = service.build_envelope(name, base_number=6)
+        set_weight_limit(service, name, 5)
+
+        service.seal_round(6, delayed_envelopes)
+
+        assert service.check_envelope(accepted_envelope) is None

@@ -1,4 +1,4 @@
-"""What sites with `allow_unmasked_sums` reveal, and cost the others. See docs/known-issues.md."""
+"""What regions reveal with `allow_unmasked_sums`, and what they cost. See docs/known-issues.md."""
 
 import asyncio
 from contextlib import ExitStack
@@ -16,6 +16,14 @@ from tests.deterministic.test_group_faults import accept_all_sites
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
 from tests.deterministic.test_region_conflicts import CONFLICTING_POLICIES, list_hold_reasons
+from tests.deterministic.test_region_updates import (
+    commit_round,
+    exit_sites,
+    get_update_ids,
+    list_counted_ids,
+    list_sites,
+    restart_region,
+)
 from tests.deterministic.test_regions import run_scenario
 from tests.support import write_init_inputs
 
@@ -88,3 +96,22 @@ def test_conflicting_updates_that_cannot_wait_hold_no_block(monkeypatch):
     run_with_regions(0, config, scenario)
 
     assert "region_policy" not in hold_reasons
+
+
+def test_persisted_update_counts_although_its_region_stays_lost():
+    uncounted_ids = set()
+
+    async def scenario(simulation):
+        number, programs = await accept_all_sites(simulation), list_sites(simulation, "eu")
+        uncounted_ids.update(get_update_ids(simulation, programs))
+        await exit_sites(simulation, programs)
+        simulation.region_injector.inject_fault("cut_region_power", "eu")
+        await commit_round(simulation, number)
+        for offset in range(create_region_config().settings.rounds.max_staleness + 1):
+            await wait_for_record(simulation, number + offset + 1)
+        await restart_region(simulation, "eu")
+        uncounted_ids.difference_update(list_counted_ids(simulation))
+
+    run_scenario(scenario)
+
+    assert not uncounted_ids

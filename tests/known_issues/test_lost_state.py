@@ -1,0 +1,118 @@
+"""What follows if every copy of some state is old or damaged. See docs/known-issues.md."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from blockfed import Client
+from blockfed.codec.kernels import HAS_LOSSLESS_EXTENSION
+from blockfed.protocol.errors import RequestError
+from blockfed.server.cluster.backup import write_backup
+from blockfed.testing.faults.disks import corrupt_file
+from tests.control.test_restore import move_data_aside, restore_cluster
+from tests.masks import harness as masks
+from tests.metadata.harness import run_scenario
+from tests.operations.test_access import NO_DIGESTS, get_status_code
+from tests.privacy import test_dp_cluster as dp_cluster
+from tests.privacy.dp_support import count_charged_steps, require_privacy
+from tests.replica.storage_harness import Model, Storage, build_storage
+from tests.replica.test_chains import find_longest_chain
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+TIMEOUT_SECONDS = 120
+
+
+def test_old_disks_without_a_witness_serve_no_outdated_value(tmp_path):
+    async def scenario(cluster):
+        await cluster.kill()
+        for name in "abc":
+            cluster.copy_disk(name)
+        cluster.start("abc")
+        await cluster.write_value("a", b"v2")
+        await cluster.kill()
+        for name in "abc":
+            cluster.restore_disk(name)
+        cluster.start("abc")
+
+        assert await cluster.read_values("abc") == {b"v2"}
+
+    run_scenario(tmp_path, "abc", scenario)
+
+
+def test_mask_nodes_on_old_disks_release_no_second_sum_of_an_update(tmp_path):
+    def restart_nodes(copy_directory):
+        for node in cluster.mask_nodes:
+            node.kill()
+        for node in cluster.mask_nodes:
+            copy_directory(node.data_directory, tmp_path / f"old-{node.name}")
+        for node in cluster.mask_nodes:
+            node.start()
+
+    def restore_directory(directory, old_directory):
+        shutil.rmtree(directory)
+        old_directory.rename(directory)
+
+    with (
+        masks.create_cluster(tmp_path) as cluster,
+        (service := masks.ServiceClient(cluster)).administrator,
+    ):
+        envelopes, released = service.build_envelopes(4), ()
+        restart_nodes(shutil.copytree)
+        service.seal_round(1, envelopes)
+        restart_nodes(restore_directory)
+        with contextlib.suppress(RequestError):
+            released = service.seal_round(1, envelopes[1:]).released
+
+    assert not released
+
+
+@pytest.mark.skipif(not HAS_LOSSLESS_EXTENSION, reason="no C extension")
+def test_replicas_combine_the_intact_parts_of_a_chain(tmp_path):
+    model = Model("int4", 64 << 10, 2)
+    storages = [build_storage(tmp_path / name, model, 7) for name in "ab"]
+    for storage, link_index in zip(storages, (1, 2), strict=True):
+        link = find_longest_chain(storage)[link_index]
+        corrupt_file(storage.chunks.directory / link.file_name, link.offset + 2)
+    first, second = storages = [Storage(storage.directory, model) for storage in storages]
+    first.peer, second.peer = second, first
+
+    for storage in storages:
+        for name in storage.chunks.list_file_names():
+            storage.chunks.verify_file(name)
+    incomplete_numbers = [storage.maintain_disk(model.records[-1]) for storage in storages * 3]
+
+    assert incomplete_numbers[-1] == []
+
+
+@pytest.fixture
+def backed_up_cluster(tmp_path):
+    with dp_cluster.create_cluster(tmp_path, dp_cluster.CONFIG) as cluster:
+        directory = require_privacy(cluster.enroll_site("site", modalities=["xray"]))
+        write_backup(cluster.operator, cluster.directory / "backup", TIMEOUT_SECONDS)
+        yield cluster, directory
+
+
+@pytest.mark.filterwarnings("ignore:Full backward hook")
+def test_charges_outlast_a_restore_of_the_site_and_the_cluster(backed_up_cluster, tmp_path):
+    cluster, directory = backed_up_cluster
+    old_directory = shutil.copytree(directory, tmp_path / "old-site")
+    dp_cluster.train_rounds(cluster, directory, 8, round_count=1)
+    move_data_aside(cluster, tmp_path / "lost")
+    restore_cluster(cluster, 10)
+
+    dp_cluster.synchronize_ledger(old_directory)
+
+    assert count_charged_steps(old_directory) == 8
+
+
+def test_operator_whose_addition_a_restore_lost_reads_no_chunks(backed_up_cluster, tmp_path):
+    (cluster, site_directory), directory = backed_up_cluster, tmp_path / "person"
+    cluster.operator.add_operator("person", directory, role="operator", timeout=TIMEOUT_SECONDS)
+    move_data_aside(cluster, tmp_path / "lost")
+    restore_cluster(cluster, 10)
+    with Client(site_directory) as client:  # the worker then has the revocations
+        client.fetch_version(timeout=TIMEOUT_SECONDS)
+
+    assert get_status_code(cluster.workers[0], directory, "/v1/chunks", NO_DIGESTS) != 200

@@ -1,0 +1,96 @@
+"""Training that a loop loses, or lets a program undo. See docs/known-issues.md."""
+
+import contextlib
+
+import pytest
+import torch
+
+from blockfed.torch import StaleWeightsError, join_federation
+from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
+from tests.torch_adapter.step_model import StepModel, train_steps
+from tests.torch_adapter.test_interruptions import (
+    FINISHED_VALUES,
+    commit_values,
+    interrupt_job,
+    join_interrupted_job,
+    signal_handlers,  # noqa: F401
+    swap_average,
+)
+from tests.torch_adapter.test_program_edits import (
+    COUNTS,
+    STEP_SIZE,
+    EditFederation,
+    create_model,
+    enter_round,
+    run_two_rounds,
+    take_steps,
+)
+from tests.torch_adapter.test_resume import run_round
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+
+
+def test_loss_that_pulls_toward_old_weights_undoes_no_version(tmp_path):
+    model = create_model(weight=(16, 16))
+    old_weight = model.weight.detach().clone()
+    with EditFederation(tmp_path, model) as edits:
+        with enter_round(model, edits.cluster.enroll_site("other", ["report"])) as training_round:
+            take_steps(model.weight, 100)
+            training_round.submit(COUNTS)
+        edits.commit_steps()
+        with (
+            contextlib.suppress(StaleWeightsError),
+            enter_round(model, edits.site_directory) as training_round,
+        ):
+            optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+            for _ in range(100):
+                optimizer.zero_grad()
+                ((model.weight - old_weight).square() - STEP_SIZE * model.weight).sum().backward()
+                optimizer.step()
+            training_round.submit(COUNTS)
+
+        assert edits.commit_steps()["weight"].mean() > 90
+
+
+def test_steps_without_an_optimizer_keep_the_held_training(tmp_path):
+    model = create_model(weight=(16, 16))
+
+    steps = run_two_rounds(tmp_path, model, lambda _: model.weight.data.add_(4 * STEP_SIZE))
+
+    assert steps == {"weight": 8}
+
+
+def test_reload_of_a_tiny_tensor_keeps_its_held_training(tmp_path):
+    def train_model(is_held):
+        start = model.bias.detach().clone()
+        take_steps(model.weight, 4)
+        if not is_held:
+            model.bias.data.copy_(start)
+        take_steps(model.bias, 4)
+
+    model = create_model(weight=(16, 16), bias=(2,))
+
+    assert run_two_rounds(tmp_path, model, train_model) == {"weight": 8, "bias": 8}
+
+
+def test_newest_steps_of_a_held_block_outlast_its_oldest(federation):  # noqa: F811
+    directory = federation.enroll_site()
+    for index in range(3):  # step 0 then exceeds `max_staleness`, and step 2 is one round old
+        run_round(directory, [index])
+        federation.commit_updates()
+
+    with contextlib.closing(join_federation(model := StepModel(), directory)) as loop:
+        next(loop).resume_progress()
+
+        assert model.rare[2] != 0
+
+
+def test_sigterm_in_a_validation_that_swaps_weights_keeps_the_steps(federation):  # noqa: F811
+    model, directory = StepModel(), federation.enroll_site()
+    model.rare.requires_grad_(False)
+    with join_interrupted_job(model, directory) as site:
+        train_steps(site, model, [0, 1])
+        swap_average(model)
+        interrupt_job("SIGTERM")
+
+    assert commit_values(federation, directory) == (FINISHED_VALUES, FINISHED_VALUES)
