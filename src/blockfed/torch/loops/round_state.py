@@ -174,6 +174,9 @@ def plan_merge(
     reasons = dict.fromkeys(
         blocks.difference(trainable_blocks), "they are frozen, or this site cannot train them"
     )
+    if isinstance(outcome, Outcome):  # offering them again would get the next update refused
+        outlier_blocks = blocks.intersection(outcome.outlier_blocks)
+        reasons |= dict.fromkeys(outlier_blocks, "the guard held them for this site's update")
     if version.number <= record.base.number and version.id != record.base:
         reasons = dict.fromkeys(blocks, "it belongs to another federation")
     source = record.replace(kept_blocks=kept_blocks).select_blocks(blocks - reasons.keys())
