@@ -149,3 +149,11 @@ def test_unrelated_features_with_similar_counts_are_all_sent(tmp_path, value_cou
     report = prepare_report(tmp_path, {"xray": example_count}, features, None).report
 
     assert report.features.keys() == features.keys()
+
+
+@pytest.mark.xfail(strict=True, reason="the changed values are counted for the whole feature")
+def test_two_summaries_differ_by_no_small_cell(report_values):
+    first = report_values(values := ["negative"] * 50 + ["positive"] * 20)
+    second = report_values([*values, *["negative"] * 11, "positive"])
+
+    assert second.cells.get("positive") != first.cells["positive"] + 1

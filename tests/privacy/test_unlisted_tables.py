@@ -113,3 +113,15 @@ def test_status_of_an_earlier_federation_names_the_modality_and_its_remedy(tmp_p
         assert "blocks" not in cluster.operator.get_status().alerts_by_topic
         error = run_command(cluster, "config", "set", "has_table.other=false", expected_status=2)
         assert "no shared blocks ['other']" in error
+
+
+@pytest.mark.xfail(strict=True, reason="every text encoder has further large matrices")
+def test_second_table_of_a_modality_is_refused():
+    with pytest.raises(ConfigurationError):
+        validate_model(CONFIG, SHAPES | {"text.wte.weight": (300, 4)})
+
+
+@pytest.mark.xfail(strict=True, reason="only trained matrices are examined")
+def test_constant_table_below_small_layers_is_refused():
+    with pytest.raises(ConfigurationError):
+        validate_model(CONFIG + 'model.constants = ["text.lexicon"]', SHAPES)
