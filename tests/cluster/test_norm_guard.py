@@ -122,13 +122,13 @@ def test_large_site_is_limited_only_in_the_block_that_it_dwarfs(tmp_path):
             counts = {"encoder.xray": xray_count, "fusion": 10**6}
             return client.submit_update(base, trained, counts, timeout=TIMEOUT)
 
-        for counted_blocks in ({"fusion"}, {"encoder.xray", "fusion"}):
+        for _ in range(2):  # the count is ordinary in the other block, so it holds no first round
             base = large_client.fetch_version(timeout=TIMEOUT)
             submission = submit_delta(large_client, 0.02, 10**6)
             for client in clients:
                 submit_delta(client, 0.01, 100)
             federation.close_round()
-            assert set(submission.wait(TIMEOUT).counted_blocks) == counted_blocks
+            assert set(submission.wait(TIMEOUT).counted_blocks) == {"encoder.xray", "fusion"}
 
         tensors = large_client.fetch_version(timeout=TIMEOUT).tensors
         for name, share in [("xray.weight", 200 / 203), ("fusion.weight", 0.25)]:
