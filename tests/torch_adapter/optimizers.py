@@ -1,8 +1,10 @@
 """Optimizers that hold a copy of the weights, each with the interface of `torch.optim.SGD`."""
 
+from types import SimpleNamespace
+
 import pytest
 import torch
-from torch import nn
+from torch import distributed, nn
 
 
 class MasterWeights:
@@ -35,6 +37,51 @@ class FlatMasterWeights:
         segments = self.master.split([value.numel() for value in self.parameters])
         for parameter, segment in zip(self.parameters, segments, strict=True):
             parameter.copy_(segment.view_as(parameter))
+
+
+class PartitionedMasterWeights:
+    """Has the layout, attributes and steps of DeepSpeed's ZeRO. Matrices have their own group."""
+
+    def __init__(self, parameters, create_optimizer):
+        is_distributed, parameters = distributed.is_initialized(), list(parameters)
+        self.rank = distributed.get_rank() if is_distributed else 0
+        self.rank_count = distributed.get_world_size() if is_distributed else 1
+        self.groups = [[x for x in parameters if (x.ndim > 1) == flag] for flag in (True, False)]
+        self.buffers = [nn.utils.parameters_to_vector(group).detach() for group in self.groups]
+        masters = list(map(self._link_partition, self.groups, self.buffers))
+        self.optimizer = create_optimizer([{"params": [master]} for master in masters])
+
+    def _link_partition(self, group, buffer):
+        nn.utils.vector_to_parameters(buffer, group)
+        master = buffer.chunk(self.rank_count)[self.rank].clone()
+        for parameter in group:
+            start = parameter.storage_offset() - self.rank * len(master)
+            fragment = master[max(start, 0) : max(start + parameter.numel(), 0)]
+            address = SimpleNamespace(start=max(-start, 0))
+            mapping = SimpleNamespace(
+                lp_fragment_address=address, hp_fragment=fragment, optim_fragment=None
+            )
+            parameter._hp_mapping = mapping if len(fragment) else None
+        return master
+
+    def zero_grad(self):
+        for parameter in (x for group in self.groups for x in group):
+            parameter.grad = torch.zeros_like(parameter)
+
+    def step(self):
+        optimizer_groups = self.optimizer.param_groups
+        for group, buffer, entry in zip(self.groups, self.buffers, optimizer_groups, strict=True):
+            (master,), gradient = entry["params"], torch.cat([x.grad.flatten() for x in group])
+            if self.rank_count > 1:
+                distributed.all_reduce(gradient)
+            master.grad = gradient.chunk(self.rank_count)[self.rank] / self.rank_count
+            self.optimizer.param_groups = [entry]
+            self.optimizer.step()
+            if self.rank_count > 1:
+                distributed.all_gather(list(buffer.chunk(self.rank_count)), master)
+            else:
+                buffer.copy_(master)
+        self.optimizer.param_groups = optimizer_groups
 
 
 class HiddenLookahead(torch.optim.SGD):

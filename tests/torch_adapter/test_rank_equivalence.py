@@ -1,4 +1,4 @@
-"""A program declares the same blocks in one process, under DDP and under FSDP2."""
+"""A program declares the same blocks in one process, under DDP, FSDP2 and ZeRO."""
 
 import itertools
 import json
@@ -13,6 +13,7 @@ from torch.distributed.fsdp import fully_shard
 from blockfed import Operator
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
+from tests.torch_adapter.optimizers import PartitionedMasterWeights
 from tests.torch_adapter.step_model import TIMEOUT
 from tests.torch_adapter.test_continuous_processes import join_process_group
 
@@ -98,7 +99,10 @@ def run_program(program, strategy, rank, site_directory, operator):
         model = nn.parallel.DistributedDataParallel(model)
     elif strategy == "fsdp2":
         fully_shard(model, mesh=distributed.init_device_mesh("cpu", (2,)))
-    optimizer = OPTIMIZERS[optimizer_name](model.parameters())
+    if strategy == "zero":
+        optimizer = PartitionedMasterWeights(model.parameters(), OPTIMIZERS[optimizer_name])
+    else:
+        optimizer = OPTIMIZERS[optimizer_name](model.parameters())
     rows = slice(None) if strategy == "single" else slice(4 * rank, 4 * rank + 4)
 
     def commit_round():
@@ -126,7 +130,7 @@ def run_rank(rank, directory, strategy, site_directories, operator_directory):
     os._exit(0)
 
 
-@pytest.mark.parametrize("strategy", ["single", "ddp", "fsdp2"])
+@pytest.mark.parametrize("strategy", ["single", "ddp", "fsdp2", "zero"])
 def test_encoder_is_declared_only_in_rounds_with_data_on_some_rank(tmp_path, strategy):
     paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
     paths[0].write_text(CONFIG)

@@ -264,13 +264,15 @@ class RoundEvidence:
         return self._input_log.is_complete(block) and not self.classifier.has_trained(other_names)
 
     def _is_unused_with_masters(self, block: str) -> bool:
-        """DeepSpeed gives the masters of an unused layer zero gradients, so momentum moves them."""
+        """Momentum moves unused masters, and an exit lacks the gradients of other ranks' ones."""
         log, tensors = self._input_log, self._binding.tensors
         if log.blocks[block].modules or log.has_compiled_calls or log.script_calls:
             return False
         parameters = (tensors[name] for name in self.classifier.list_parameters(block))
-        ids = {id(parameter) for parameter in parameters if parameter.requires_grad}
-        if not (ids and ids <= self._gradient_log.mastered_ids and log.is_complete(block)):
+        trainable, gradients = [x for x in parameters if x.requires_grad], self._gradient_log
+        if not (trainable and all(map(gradients.has_master, trainable)) and log.is_complete(block)):
+            return False
+        if Gradient.NONZERO in map(gradients.get_gradient, trainable):
             return False
         # Other parameters may be used without a call of their module.
         layers = self._list_layer_weights([block])

@@ -4,17 +4,20 @@ The first Adam step of a few parameters can equal that of weight decay alone, an
 earlier round resembles training.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from typing import Any, cast
 
 import torch
 from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
 
 from blockfed.site.updates.block_changes import Gradient
-from blockfed.torch.optim.optimizers import find_master_parameters
+from blockfed.torch.optim.optimizers import WeightCopy, find_master_segments
 from blockfed.torch.optim.steps import (
     is_capturing_graph,
+    is_continued_step,
     list_parameters,
+    observe_step_starts,
     observe_steps,
     observer_lock,
 )
@@ -34,18 +37,24 @@ class GradientLog:
         self._checksums: dict[int, Tensor] = {}  # after the last step, until a nonzero gradient
         self._shard_gradients: dict[int, Gradient] = {}  # of the host copies of sharded ones
         self.step_count = 0
-        self.mastered_ids: set[int] = set()  # whose gradients an optimizer reads from other tensors
+        self._model: nn.Module | None = None
+        self._segments: dict[int, list[WeightCopy]] = {}  # of each other tensor in an optimizer
+        self._master_tensors: list[Tensor] = []  # so that no new tensor gets one of their IDs
+        self._masters: dict[int, WeightCopy] = {}  # this rank's segment of each stepped parameter
         self._has_seen_capture = False
+        observe_step_starts(self)
         observe_steps(self)
 
     def start_round(self, model: nn.Module) -> None:
         with observer_lock:
             self._parameters = {id(parameter): parameter for parameter in model.parameters()}
             self._flags, self._checksums, self.step_count = {}, {}, 0
-            self._shard_gradients = {}
-        masters = find_master_parameters(model).values()
-        self.mastered_ids = {id(parameter) for parameters in masters for parameter in parameters}
-        self.mastered_ids |= {k for k, x in self._parameters.items() if hasattr(x, "_hp_mapping")}
+            self._model, self._masters, self._shard_gradients = model, {}, {}
+            self._segments, self._master_tensors = {}, []
+
+    def has_master(self, parameter: Tensor) -> bool:
+        """Return whether an optimizer trains `parameter` by master weights, on any rank."""
+        return id(parameter) in self._masters or is_partitioned(parameter)
 
     def merge_shards(self, parameter: Tensor, gradients: Collection[Gradient]) -> None:
         self._shard_gradients[id(parameter)] = min(gradients, key=SHARD_PRECEDENCE.index)
@@ -54,32 +63,82 @@ class GradientLog:
         """A gradient is nonzero only if it is also finite."""
         if gradient := self._shard_gradients.get(id(parameter)):
             return gradient
+        gradient, master = self.get_local_gradient(parameter), self._masters.get(id(parameter))
+        is_whole = master and master.values.numel() == parameter.numel()
+        if is_partitioned(parameter) and not is_whole and gradient is not Gradient.NONZERO:
+            return Gradient.UNKNOWN  # until `merge_shards`
+        return gradient
+
+    def get_local_gradient(self, parameter: Tensor) -> Gradient:
+        """Return that of this rank's shard or partition. An empty one is `ZERO`."""
+        if is_partitioned(parameter) and cast(Any, parameter)._hp_mapping is None:
+            return Gradient.ZERO
         if flag := self._flags.get(id(parameter)):
             return Gradient.NONZERO
         if flag is None or self._has_seen_capture:
             return Gradient.UNKNOWN
-        values = get_local_values(parameter)
+        values = self._get_stepped_values(id(parameter))
         is_intact = int(compute_checksum(values)) == int(self._checksums[id(parameter)])
+        if master := self._masters.get(id(parameter)):
+            elements = master.select_elements(get_local_values(parameter))
+            is_intact = is_intact and torch.equal(values.to(elements), elements)
         return Gradient.ZERO if is_intact and values.isfinite().all() else Gradient.ZERO_IN_PART
+
+    def record_step_start(self, optimizer: Optimizer) -> None:
+        """Master weights match the module only before a step."""
+        if self._model is None or is_capturing_graph():
+            return
+        tensors = (x for x in list_parameters(optimizer) if id(x) not in self._parameters)
+        if new_tensors := [tensor for tensor in tensors if id(tensor) not in self._segments]:
+            segments = find_master_segments(self._model)
+            self._segments |= {id(tensor): segments.get(id(tensor), []) for tensor in new_tensors}
+            self._master_tensors += (tensor for tensor in new_tensors if id(tensor) in segments)
 
     def record_step(self, optimizer: Optimizer) -> None:
         if is_capturing_graph():
             self._has_seen_capture = True  # its replays will have other gradients
             return
-        self.step_count += 1
-        flags = {}
-        for parameter in list_parameters(optimizer):
-            flag = self._flags.get(key := id(parameter), False)
-            if flag is True or key not in self._parameters or (gradient := parameter.grad) is None:
-                continue
-            if type(gradient) is Tensor or is_sharded_tensor(gradient):
-                flags[key] = is_nonzero(get_local_values(gradient)) | flag
+        self.step_count += not is_continued_step(optimizer)
+        flags = {
+            key: is_nonzero(gradient) | self._flags.get(key, False)
+            for tensor in list_parameters(optimizer)
+            for key, gradient in self._list_unsettled_gradients(tensor)
+        }
         self._flags |= flags
         # Reading the flags blocks on their device, so only steps 1, 2, 4, 8 and so on do.
         if self.step_count.bit_count() == 1:
             self._flags |= zip(flags, map(bool, copy_to_host([*flags.values()])), strict=True)
         for key in (key for key in flags if self._flags[key] is not True):
-            self._checksums[key] = compute_checksum(get_local_values(self._parameters[key]))
+            self._checksums[key] = compute_checksum(self._get_stepped_values(key))
+
+    def _list_unsettled_gradients(self, tensor: Tensor) -> Iterator[tuple[int, Tensor]]:
+        """Yield the ID and the local gradient of each parameter that `tensor` is or trains."""
+        if segments := self._segments.get(id(tensor), []):
+            self._shard_gradients = {}  # an exit may not be able to merge them again
+            segments = [x for x in segments if self._flags.get(id(x.parameter)) is not True]
+        is_unsettled = id(tensor) in self._parameters and self._flags.get(id(tensor)) is not True
+        if not (is_unsettled or segments) or (gradient := tensor.grad) is None:
+            return
+        if not (type(gradient) is Tensor or is_sharded_tensor(gradient)):
+            return
+        if is_unsettled:
+            yield id(tensor), get_local_values(gradient)
+        for master in segments:
+            self._masters[id(master.parameter)], values = master, get_local_values(gradient)
+            if master.values.numel() < values.numel():
+                offset = get_local_values(tensor).storage_offset()
+                start = int(master.values.storage_offset() - offset)
+                values = values[start : start + master.values.numel()]
+            yield id(master.parameter), values
+
+    def _get_stepped_values(self, key: int) -> Tensor:
+        master = self._masters.get(key)
+        return master.values if master else get_local_values(self._parameters[key])
+
+
+def is_partitioned(parameter: Tensor) -> bool:
+    """Return whether DeepSpeed divides the master weights of its group among the ranks."""
+    return hasattr(parameter, "_hp_mapping")
 
 
 def is_nonzero(gradient: Tensor) -> Tensor:

@@ -35,7 +35,7 @@ from blockfed.torch.declarations.data_flow import DataFlow
 from blockfed.torch.declarations.gradients import is_nonzero
 from blockfed.torch.declarations.script_flow import ScriptCalls, has_script_forward
 from blockfed.torch.module.binding import ModelBinding
-from blockfed.torch.optim.steps import is_capturing_graph, observe_steps
+from blockfed.torch.optim.steps import is_capturing_graph, is_continued_step, observe_steps
 from blockfed.torch.tensors.arrays import convert_to_array
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
@@ -250,7 +250,8 @@ class InputLog:
 
     def record_step(self, optimizer: Optimizer) -> None:
         """Any optimizer counts, because one with master weights has no parameter of the model."""
-        if threading.get_ident() == self._thread_id and self._remove_hooks:
+        is_observed = threading.get_ident() == self._thread_id and self._remove_hooks
+        if is_observed and not is_continued_step(optimizer):
             self._step_count += 1
             if self._stepped_ids is None or id(optimizer) in self._stepped_ids:
                 was_recorded, self._has_unrecorded_step = not self._has_unrecorded_step, True

@@ -1,6 +1,7 @@
 """The optimizers of this process, and the copies of a module's weights that they hold."""
 
 import gc
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -104,6 +105,20 @@ def find_master_parameters(model: nn.Module) -> dict[int, list[Tensor]]:
         for tensor in list_parameters(optimizer):
             if type(tensor) is Tensor and _get_storage_address(tensor) in partition_groups:
                 masters[id(tensor)] = partition_groups[_get_storage_address(tensor)]
+    return masters
+
+
+def find_master_segments(model: nn.Module) -> dict[int, list[WeightCopy]]:
+    """Like `match_master_weights`, but also with this rank's DeepSpeed partitions."""
+    masters = match_master_weights(model)
+    fragments: dict[int, list[WeightCopy]] = defaultdict(list)  # by their partition's address
+    for parameter in model.parameters():
+        for copy in itertools.islice(_find_deepspeed_copies(parameter), 1):
+            fragments[_get_storage_address(copy.values)].append(copy)
+    for optimizer in _registry.list_optimizers() if fragments else ():
+        for tensor in list_parameters(optimizer):
+            if type(tensor) is Tensor and _get_storage_address(tensor) in fragments:
+                masters[id(tensor)] = fragments[_get_storage_address(tensor)]
     return masters
 
 

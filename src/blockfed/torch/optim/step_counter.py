@@ -8,6 +8,7 @@ from torch.optim.optimizer import Optimizer
 from blockfed.torch.optim.optimizers import find_master_parameters
 from blockfed.torch.optim.steps import (
     is_capturing_graph,
+    is_continued_step,
     list_parameters,
     observe_step_starts,
     observe_steps,
@@ -25,7 +26,6 @@ class StepCounter:
         self._model: nn.Module | None = model
         # DeepSpeed steps one optimizer with each of its parameter groups in turn.
         self._paths: WeakKeyDictionary[Optimizer, _PathsByIds] = WeakKeyDictionary()
-        self._last_paths: WeakKeyDictionary[Optimizer, frozenset[str]] = WeakKeyDictionary()
         observe_step_starts(self)
         observe_steps(self)
 
@@ -55,8 +55,5 @@ class StepCounter:
 
     def record_step(self, optimizer: Optimizer) -> None:
         paths = self.list_paths(optimizer)
-        last_paths = self._last_paths.get(optimizer, frozenset())  # of its current step's groups
-        is_continued = bool(last_paths) and last_paths.isdisjoint(paths)
-        self._last_paths[optimizer] = last_paths | paths if is_continued else paths
-        self.step_count += bool(paths) and not is_continued
+        self.step_count += bool(paths) and not is_continued_step(optimizer)
         self.stepped_paths |= paths

@@ -39,6 +39,8 @@ _observers: weakref.WeakSet[StepObserver] = weakref.WeakSet()
 _start_observers: weakref.WeakKeyDictionary[StepStartObserver, None] = weakref.WeakKeyDictionary()
 _switch_observers: weakref.WeakSet[ModeSwitchObserver] = weakref.WeakSet()
 _wrapped_optimizer_ids: set[int] = set()  # during their wrapper's step
+# The ID of the first parameter in each call of an optimizer's current step.
+_step_parts: weakref.WeakKeyDictionary[Optimizer, set[int]] = weakref.WeakKeyDictionary()
 
 
 def is_capturing_graph() -> bool:
@@ -50,6 +52,11 @@ def is_capturing_graph() -> bool:
 
 def list_parameters(optimizer: Optimizer) -> list[Tensor]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+
+
+def is_continued_step(optimizer: Optimizer) -> bool:
+    """For `record_step`: DeepSpeed's step calls `optimizer` with each parameter group in turn."""
+    return len(_step_parts.get(optimizer, ())) > 1
 
 
 def observe_steps(observer: StepObserver) -> None:
@@ -96,9 +103,18 @@ def _report_step_start(optimizer: Optimizer, *_: object) -> None:
                 observer.record_step_start(optimizer)
 
 
+def _record_step_part(optimizer: Optimizer) -> None:
+    groups, parts = optimizer.param_groups, _step_parts.setdefault(optimizer, set())
+    keys = set(map(id, groups[0]["params"][:1])) if len(groups) == 1 else set()
+    if keys <= parts:
+        parts.clear()
+    parts |= keys
+
+
 def _report_step(optimizer: Optimizer, *_: object) -> None:
     if not torch.compiler.is_compiling() and id(optimizer) not in _wrapped_optimizer_ids:
         with observer_lock, contextlib.ExitStack() as stack:
+            _record_step_part(optimizer)
             for observer in _observers:  # each sees the step, even if another raises SystemExit
                 stack.callback(observer.record_step, optimizer)
 

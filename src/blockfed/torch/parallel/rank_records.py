@@ -12,7 +12,7 @@ from torch import distributed, nn
 
 from blockfed.site.updates.block_changes import Gradient
 from blockfed.torch.declarations.declaration import RankRecord, RecordScope
-from blockfed.torch.declarations.gradients import GradientLog
+from blockfed.torch.declarations.gradients import GradientLog, is_partitioned
 from blockfed.torch.declarations.inputs import InputLog
 from blockfed.torch.parallel.group_pool import get_store
 
@@ -59,6 +59,8 @@ class RankRecorder:
         if scope.number == self._number:
             return
         self._number, self._parameters = scope.number, dict(self._model.named_parameters())
+        if any(map(is_partitioned, self._parameters.values())):
+            self._gradient_log = self._gradient_log or GradientLog()
         if self._gradient_log:
             self._gradient_log.start_round(self._model)
         if self._input_log:
@@ -69,7 +71,7 @@ class RankRecorder:
     def build_record(self) -> RankRecord:
         gradients: dict[str, Gradient] = {}
         if log := self._gradient_log:
-            gradients = {path: log.get_gradient(x) for path, x in self._parameters.items()}
+            gradients = {path: log.get_local_gradient(x) for path, x in self._parameters.items()}
         inputs = self._input_log.summarize_calls() if self._input_log else None
         return RankRecord(self._number, inputs, gradients)
 
