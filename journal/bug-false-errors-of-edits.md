@@ -11,7 +11,4 @@
 
 **What was rejected.** A higher fixed tolerance would hide permanent merges. Those are found by the reset of their adapter, whatever the tolerance.
 
-**Still open.** Orthogonalization before the first step can land near the site's earlier values. A checkpoint from after such an edit is orthogonal too, so
-accepting orthogonal results would admit it. Only the exact polar factor would tell them apart, and that needs a copy of the whole tensor from before the edit.
-
 **Cost.** With a frozen base, one sample of each of its tensors for each doubling of a round's steps.

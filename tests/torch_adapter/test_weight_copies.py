@@ -523,22 +523,96 @@ def train_with_normalization(row_count, restores_checkpoint, patterns):
         version = {name: (x + version[name]) / 2 for name, x in site.copy_state().items()}
 
 
-def orthogonalize_weight(weight):
-    left, _, right = torch.linalg.svd(weight)
+def compute_polar_factor(weight):
+    left, _, right = torch.linalg.svd(weight, full_matrices=False)
     return left @ right
 
 
-@pytest.mark.xfail(strict=True, raises=StaleWeightsError, reason="it resembles a stale checkpoint")
-def test_orthogonalization_before_each_step_is_not_stale():
-    train_under_constraint(orthogonalize_weight, 5, 0.7)
+def compute_qr_factor(weight):
+    if len(weight) < weight.shape[1]:
+        return compute_qr_factor(weight.T).T
+    factor, triangle = torch.linalg.qr(weight)
+    return factor * triangle.diagonal().sign()
 
 
-@pytest.mark.parametrize("step_count", [5, 1])
-def test_orthogonalization_before_each_step_must_be_unchecked(step_count):
-    train_under_constraint(orthogonalize_weight, step_count, 0.7, patterns=["23.weight"])
+@pytest.mark.parametrize("compute_factor", [compute_polar_factor, compute_qr_factor])
+@pytest.mark.parametrize(("step_count", "width"), [(1, 16), (5, 16), (5, 6), (5, 40), (40, 16)])
+def test_orthogonalization_before_each_step_is_not_stale(compute_factor, step_count, width):
+    train_under_constraint(compute_factor, step_count, 0.7, width)
+
+
+@pytest.mark.parametrize("compute_factor", [compute_polar_factor, compute_qr_factor])
+@pytest.mark.parametrize("period", [1, 3])
+@pytest.mark.parametrize("checkpoint_share", [1, 0.7])
+def test_orthogonalization_is_not_stale_but_an_orthogonal_checkpoint_is(
+    compute_factor, period, checkpoint_share
+):
+    torch.manual_seed(0)
+    site = Site(False, nn.Sequential(nn.Linear(16, 16)))
+    optimizer, weight = torch.optim.AdamW(site.model.parameters(), lr=1e-4), site.model[0].weight
+
+    def train_round(checkpoint=None):
+        site.load_version(0.02)
+        if checkpoint is not None:
+            weight.data.copy_(compute_factor(weight.data.lerp(checkpoint, checkpoint_share)))
+        for _ in range(3):
+            site.train(optimizer, period)
+            weight.data.copy_(compute_factor(weight.data))
+        site.verify()
+
+    for _ in range(4):
+        train_round()
+    with pytest.raises(StaleWeightsError):
+        train_round(weight.detach().clone())
+
+
+def test_symmetrization_before_each_step_must_be_unchecked():
+    def symmetrize_weight(weight):
+        return (weight + weight.T) / 2
+
+    train_under_constraint(symmetrize_weight, 5, 0.7, patterns=["23.weight"])
 
     with pytest.raises(StaleWeightsError, match=r"23\.weight.*unchecked_tensors"):
-        train_under_constraint(orthogonalize_weight, step_count, 0.7)
+        train_under_constraint(symmetrize_weight, 5, 0.7)
+
+
+def merge_beside_unmerged_peer(is_factored=False, restores_checkpoint=False):
+    """The second round's merge returns the base almost to its values after the first round."""
+    torch.manual_seed(0)
+    site = Site(False, nn.Sequential(*(nn.Linear(16, 16, bias=False) for _ in range(3))))
+    base, adapter, factor = (layer.weight for layer in site.model)
+    base.requires_grad_(False)
+    optimizer, version = torch.optim.AdamW([adapter], lr=1e-4), site.copy_state()
+
+    def compute_change():
+        return adapter @ factor if is_factored else adapter
+
+    def compute_loss():
+        return (site.inputs @ (base + compute_change()) - site.targets).square().mean()
+
+    state = None
+    for _ in range(2):
+        site.load_state(version)
+        site.train(optimizer, 3, compute_loss)
+        is_restored = state and restores_checkpoint
+        base.data.copy_(state["0.weight"] if is_restored else base + compute_change())
+        adapter.data.zero_()
+        site.train(optimizer, 3, compute_loss)
+        site.verify()
+        state = site.copy_state()
+        version = {name: (x + state[name]) / 2 for name, x in version.items()}
+
+
+def test_merge_in_each_round_is_not_stale_but_its_checkpoint_is():
+    merge_beside_unmerged_peer()
+
+    with pytest.raises(StaleWeightsError, match=r"0\.weight"):
+        merge_beside_unmerged_peer(restores_checkpoint=True)
+
+
+@pytest.mark.xfail(strict=True, raises=StaleWeightsError, reason="samples do not show the product")
+def test_merge_of_a_large_factored_adapter_in_each_round_is_not_stale():
+    merge_beside_unmerged_peer(is_factored=True)
 
 
 def test_checkpoint_beside_an_unchecked_tensor_is_stale():

@@ -30,19 +30,22 @@ class ConstraintEdits:
 
     @property
     def is_constrained(self) -> Tensor:
-        """Whether each tensor has edits, all of which scaled or shifted its rows or columns."""
+        """Whether each tensor has edits, all of which scaled, shifted or orthogonalized it."""
         return self._has_edits & ~self._has_other_edits
 
-    def record_edit(self, previous: Tensor, sample: Tensor, is_outside_range: Tensor) -> None:
+    def record_edit(
+        self, previous: Tensor, sample: Tensor, is_outside_range: Tensor, is_orthogonalized: Tensor
+    ) -> None:
         """A checkpoint or an average of the steps since the load stays within their range."""
         is_edited = (sample != previous).any(1) & (~self._has_other_edits | self.has_stale_state)
+        self._has_edits |= is_edited
+        is_edited &= ~is_orthogonalized
         if not is_edited.any():
             return
         matches = self._match_kinds(previous, sample)
         if (is_replaced := is_edited & ~matches.any(0)).any():
             is_stale = self._match_states(sample) & is_outside_range
             self.has_stale_state = is_stale.where(is_replaced, self.has_stale_state)
-        self._has_edits |= is_edited
         self._has_other_edits |= is_edited & ~(matches & self._is_conclusive).any(0)
 
     def _match_states(self, sample: Tensor) -> Tensor:

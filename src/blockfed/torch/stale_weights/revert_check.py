@@ -35,6 +35,7 @@ from blockfed.torch.optim.steps import (
 from blockfed.torch.optim.weight_copies import has_load_hook
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.stale_weights.load_history import LoadHistory
+from blockfed.torch.stale_weights.orthogonal_edits import OrthogonalEdits
 from blockfed.torch.stale_weights.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
 from blockfed.torch.stale_weights.tensor_jumps import RunSampler, TensorJumpCheck
 from blockfed.torch.stale_weights.trajectory import Interval, Trajectory
@@ -71,6 +72,7 @@ class RevertCheck:
         self._masters: dict[int, list[WeightCopy]] = {}  # as of the last load
         self._stepped_master_ids: set[int] = set()  # the others may belong to an earlier run
         self._tensor_check: TensorJumpCheck | None = None
+        self._orthogonal_edits = OrthogonalEdits()
         self._initial_runs: dict[str, Tensor] = {}  # before the first load, by the sampler's key
         self._parameter_ids: set[int] = set()  # that train the module, as of the last load
         self._other_optimizer_ids: set[int] = set()  # that have started a step since then
@@ -84,9 +86,10 @@ class RevertCheck:
     def close(self) -> None:
         """Stop sampling. Freeing a sampler removes its gradient hook."""
         self._samplers, self._masters, self._stepped_master_ids = {}, {}, set()
-        self._tensor_check = None
+        self._tensor_check, self._orthogonal_edits = None, OrthogonalEdits()
 
     def release_views(self) -> None:
+        self._orthogonal_edits.release_device_memory()
         if self._tensor_check:
             self._tensor_check.sampler.release_views()
         for sampler in self._samplers.values():
@@ -257,7 +260,9 @@ class RevertCheck:
         history = [torch.stack([initial, initial]), *self._history.list_samples(sampler.key)]
         values = {name: convert_to_tensor(version.tensors[name]) for name in sampler.names}
         loaded, version_runs = sampler.read_values(parameters), sampler.read_values(values)
-        self._tensor_check = TensorJumpCheck(sampler, loaded, version_runs, history)
+        self._tensor_check = TensorJumpCheck(
+            sampler, loaded, version_runs, history, self._orthogonal_edits
+        )
 
     def _record_history(self, samples: Mapping[str, Tensor], runs: Tensor | None = None) -> None:
         pairs = ((self._samplers[block], sample.cpu()) for block, sample in samples.items())

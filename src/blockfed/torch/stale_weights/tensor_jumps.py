@@ -16,6 +16,7 @@ from torch import Tensor
 from blockfed.site.updates.rounding import MAX_DRIFT
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.stale_weights.constraint_edits import ConstraintEdits
+from blockfed.torch.stale_weights.orthogonal_edits import OrthogonalEdits
 from blockfed.torch.stale_weights.trajectory import (
     MAX_EXACT_RATIO,
     MIN_ELEMENT_COUNT,
@@ -64,6 +65,7 @@ class RunSampler:
 
     def select_tensors(self, tensors: Mapping[str, Tensor]) -> None:
         self.tensors = [get_trained_tensor(tensors[name]) for name in self.names]
+        self.named_tensors = dict(zip(self.names, self.tensors, strict=True))
         self.release_views()
 
     def release_views(self) -> None:
@@ -119,7 +121,12 @@ class TensorJumpCheck:
     """Follows the samples of one load."""
 
     def __init__(
-        self, sampler: RunSampler, loaded: Tensor, version: Tensor, history: list[Tensor]
+        self,
+        sampler: RunSampler,
+        loaded: Tensor,
+        version: Tensor,
+        history: list[Tensor],
+        orthogonal_edits: OrthogonalEdits,
     ) -> None:
         """`history` has results of `stack_states`. A tensor's state is stale if its version is."""
         self.sampler, self._loaded, self._version = sampler, loaded, version
@@ -130,13 +137,15 @@ class TensorJumpCheck:
         ]
         self._states = torch.stack(states, dim=1)  # by tensor and state
         self._constraints = ConstraintEdits(sampler.list_partners(), loaded, self._states)
+        self._orthogonal_edits = orthogonal_edits
+        orthogonal_edits.select_matrices(sampler.named_tensors)
         self._minimum, self._maximum, self._current = loaded.clone(), loaded.clone(), loaded
         self._step_start = self._step_end = loaded  # of the last step
         self._is_stepped = loaded.new_zeros(len(loaded), dtype=torch.bool)  # by tensor
         # By tensor, between steps: edited while another was zeroed, and edited at another time.
         self._is_merge_edit, self._is_other_edit = self._is_stepped.repeat(2, 1)
         self._is_write_expected, self._are_steps_observed = False, True
-        self._pending: list[tuple[Tensor, bool, bool]] = []
+        self._pending: list[tuple[Tensor, bool, bool, list[Tensor]]] = []
         self._jumps: dict[int, _Jump] = {}  # the last one of each tensor
 
     def stack_states(self, last_sample: Tensor | None = None) -> Tensor:
@@ -154,7 +163,8 @@ class TensorJumpCheck:
 
     def take_sample(self, follows_step: bool) -> None:
         sample = self.sampler.read_sample()
-        self._pending.append((sample, follows_step, self._is_write_expected))
+        matches = self._orthogonal_edits.take_sample(self.sampler.named_tensors, not follows_step)
+        self._pending.append((sample, follows_step, self._is_write_expected, matches))
         self._is_write_expected = False
         if sample.is_cpu or len(self._pending) >= MAX_PENDING_SAMPLES:
             self._read_pending_samples()
@@ -165,7 +175,7 @@ class TensorJumpCheck:
         self._read_pending_samples()
 
     def find_constrained_tensors(self) -> set[str]:
-        """Return the tensors that only a normalization or a centering changed between steps."""
+        """Return the tensors that only a recognized constraint changed between steps."""
         return set(itertools.compress(self.sampler.names, self._constraints.is_constrained))
 
     def has_merged_adapter(self) -> bool:
@@ -193,8 +203,10 @@ class TensorJumpCheck:
         return names
 
     def _read_pending_samples(self) -> None:
-        samples = copy_to_host([sample for sample, _, _ in self._pending])
-        for sample, (_, follows_step, is_expected) in zip(samples, self._pending, strict=True):
+        samples = copy_to_host([sample for sample, *_ in self._pending])
+        tensors = self.sampler.named_tensors
+        for sample, entry in zip(samples, self._pending, strict=True):
+            _, follows_step, is_expected, matches = entry
             previous, self._current = self._current, sample.float()
             if torch.equal(previous, self._current):
                 continue
@@ -205,11 +217,15 @@ class TensorJumpCheck:
                 self._find_jumps(previous, self._current)
                 self._record_merge(previous, self._current)
                 self._constraints.record_edit(
-                    previous, self._current, self._is_outside_range(self._current)
+                    previous,
+                    self._current,
+                    self._is_outside_range(self._current),
+                    self._orthogonal_edits.record_edit(tensors, matches),
                 )
             self._minimum.clamp_max_(self._current)
             self._maximum.clamp_min_(self._current)
         self._pending = []
+        self._orthogonal_edits.end_search_if_due(tensors)
 
     def _is_outside_range(self, sample: Tensor) -> Tensor:
         return ((sample < self._minimum) | (sample > self._maximum)).any(1)
@@ -232,6 +248,7 @@ class TensorJumpCheck:
         is_candidate &= (magnitudes != magnitudes[:, :1]).any(1)  # unlike a reset or a sign
         if not len(indexes := is_candidate.nonzero()[:, 0]):
             return
+        indexes = indexes[~_is_merged(previous, sample, indexes)]
         states, is_unchanged = self._states[indexes], (sample == previous).all(1)
         excess = states - states.clamp(self._minimum[indexes, None], self._maximum[indexes, None])
         ratios = (states - sample[indexes, None]).norm(dim=2) / excess.norm(dim=2)
@@ -245,6 +262,13 @@ class TensorJumpCheck:
             offsets = 1, self.sampler.column_offsets[index]  # for a scaling of rows, or of columns
             if not any(_is_scaling(previous[index], sample[index], state, x) for x in offsets):
                 self._jumps[index] = _Jump(state, is_exact, is_unchanged)
+
+
+def _is_merged(previous: Tensor, sample: Tensor, indexes: Tensor) -> Tensor:
+    """Return whether each tensor of `indexes` gained the values of one that became zero."""
+    adapters = previous[previous.any(1) & ~sample.any(1)]
+    errors = ((sample - previous)[indexes, None] - adapters).abs()
+    return (errors <= MAX_DRIFT * sample[indexes].abs().amax(1)[:, None, None]).all(2).any(1)
 
 
 def _is_scaling(previous: Tensor, sample: Tensor, state: Tensor, offset: int) -> bool:
