@@ -7,6 +7,7 @@
 | LoRA on `nn.MultiheadAttention` with a 16-bit base raised `ChangedConstantError` after about 55 steps. | That layer merges and unmerges in each forward pass. The errors add up, and the tolerance was fixed. | It grows with the square root of a tensor's observed rewrites. The base is sampled after steps 1, 2, 4, 8 and so on. | `test_peft_base.py` |
 | A base that was held in bfloat16 and saved as float16 was refused. | Only single casts were known. | Both orders of the two casts are. | `test_peft_base.py` |
 | A merged validation before a permanent merge raised `StaleWeightsError`. | Its rounding error counted as another edit of the base. | Rounding is no edit there. | `test_unchecked_tensors.py` |
+| So did a merge that landed within 5% of an earlier base. | That counted as an exact return. | Beside an adapter's reset, only a copy up to rounding does. | `test_unchecked_tensors.py` |
 | With a default device, joining raised. After `model.cpu()`, the device's memory stayed allocated. | The checks created their state without a device, and cached views of the parameters. | They name the host, and `submit` releases the views. Neither has run on a GPU. | `test_device_transfers.py` |
 
 **What was rejected.** A higher fixed tolerance would hide permanent merges. Those are found by the reset of their adapter, whatever the tolerance.

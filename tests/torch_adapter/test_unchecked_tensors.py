@@ -73,6 +73,20 @@ def test_zeroed_adapter_beside_a_merged_validation_is_not_stale(tmp_path):
         assert training_round.submit(COUNTS | {"trunk": 100})
 
 
+def test_merge_that_lands_near_an_earlier_base_is_not_stale(tmp_path):
+    """A peer halves the first merge of 100 steps, so one of 52 nearly repeats its result."""
+    model = create_adapter_model(is_adapter_zero=True)
+    with EditFederation(tmp_path, model) as federation:
+        rounds = join_federation(model, federation.site_directory, round_count=2)
+        for training_round, step_count in zip(rounds, (100, 52), strict=True):
+            take_steps(model.adapter, step_count)
+            merge_adapter(model)
+
+            assert training_round.submit(COUNTS | {"trunk": 100})
+            federation.submit_peer_update()
+            federation.commit_steps()
+
+
 def test_callbacks_refuse_a_pattern_without_a_match(federation):
     directory, options = federation.enroll_site(), {"unchecked_tensors": ["absent"]}
     with pytest.raises(ConfigurationError, match="'absent' of unchecked_tensors"):

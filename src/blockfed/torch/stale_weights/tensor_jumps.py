@@ -29,6 +29,7 @@ from blockfed.torch.tensors.arrays import copy_to_host, get_local_values
 RUN_LENGTH = 32  # a smaller tensor could approach an earlier state by chance
 SEGMENT_LENGTH = RUN_LENGTH // 2
 MAX_DISTANCE_RATIO = 0.5  # to a state after a jump, over the least distance since the load
+COPY_TOLERANCE = 2**-7  # relative, for a checkpoint in bfloat16
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
 
 
@@ -250,6 +251,7 @@ class TensorJumpCheck:
             return
         indexes = indexes[~_is_merged(previous, sample, indexes)]
         states, is_unchanged = self._states[indexes], (sample == previous).all(1)
+        has_reset = bool((~is_unchanged & ~sample.any(1)).any())
         excess = states - states.clamp(self._minimum[indexes, None], self._maximum[indexes, None])
         ratios = (states - sample[indexes, None]).norm(dim=2) / excess.norm(dim=2)
         ratios[(excess.count_nonzero(2) < MIN_ELEMENT_COUNT) | ratios.isnan()] = torch.inf
@@ -259,6 +261,8 @@ class TensorJumpCheck:
         for row in (least_ratios <= max_ratios).nonzero()[:, 0].tolist():
             is_exact = bool(least_ratios[row] <= MAX_EXACT_RATIO)
             index, state = int(indexes[row]), states[row, state_indexes[row]].clone()
+            if has_reset:  # merges that resemble each other land near an earlier base, too
+                is_exact &= torch.allclose(sample[index], state, COPY_TOLERANCE, 0)
             offsets = 1, self.sampler.column_offsets[index]  # for a scaling of rows, or of columns
             if not any(_is_scaling(previous[index], sample[index], state, x) for x in offsets):
                 self._jumps[index] = _Jump(state, is_exact, is_unchanged)
