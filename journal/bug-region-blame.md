@@ -10,7 +10,7 @@
 | A region with budgets below one update, or a subgroup that a site could not reach, kept its uploads. | The choice of a group ignored both. | Such a group is the site's last resort. It is not given up, because a restricted site may have no other. |
 
 The random schedules had excused every void once a node fault was on. Most now end with a lasting fault of one machine, of the link between two, or
-of the link between two regions, and excuse no void during it.
+of the link between two regions, and excuse no void during it. Before the fixes, 4 of the first 30 seeds failed; afterwards none of 180, of which 84 had such a fault.
 
 A probe of every pair of machines would name the faulty one sooner. It was rejected on paper: it needs a new endpoint, and misses a link that drops only large transfers.
 
