@@ -200,15 +200,15 @@ def test_exception_does_not_wait_for_a_rank_that_hangs_outside_collectives(feder
     assert count_saved_steps(arguments[-1]) == [2, 2]
 
 
-def fail_beside_blocked_rank(rank, site_directory, failed_rank):
+def fail_beside_blocked_rank(rank, site_directory, failed_rank, error_type=KeyError):
     with (
         patch.object(exit_barrier, "FAILURE_WAIT_SECONDS", 0),
-        contextlib.suppress(KeyError, RuntimeError),
+        contextlib.suppress(error_type, RuntimeError),
         enter_loop("continuous", model := build_sharded_model(), site_directory) as finish_step,
     ):
         train_shards(model, finish_step, 5)
         if rank == failed_rank:
-            raise KeyError
+            raise error_type
         train_shards(model, finish_step, 1)
 
 
@@ -221,6 +221,33 @@ def test_exception_on_one_rank_keeps_the_private_steps(federation, tmp_path, fai
 
     assert count_saved_steps(directory) == [5, 5]
     assert not list(directory.glob("*conflict*"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shared shards are not copied")
+def test_interrupt_beside_a_blocked_rank_keeps_the_shared_steps(federation, tmp_path):
+    arguments = fail_beside_blocked_rank, tmp_path, federation.enroll_site(), 0, KeyboardInterrupt
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+    federation.cluster.close_round(TIMEOUT)
+
+    assert federation.fetch_values("common", 1) == [2.5]
+
+
+def fail_after_unmatched_collective(rank, site_directory):
+    with (
+        contextlib.suppress(KeyError),
+        enter_loop("continuous", model := build_sharded_model(), site_directory) as finish_step,
+    ):
+        train_shards(model, finish_step, 5)
+        work = distributed.barrier(async_op=True) if rank == 1 else None
+        raise KeyError
+    work.wait() if work else distributed.barrier()
+
+
+def test_exit_after_an_unmatched_collective_keeps_the_private_steps(federation, tmp_path):
+    arguments = fail_after_unmatched_collective, tmp_path, federation.enroll_site()
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    assert count_saved_steps(arguments[-1]) == [5, 5]
 
 
 @pytest.mark.parametrize(

@@ -8,12 +8,13 @@ exception or Ctrl-C.
 """
 
 import atexit
+import contextlib
 import logging
 import operator
 import secrets
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import timedelta
 from typing import Any, NamedTuple
 
@@ -76,11 +77,11 @@ class ExitBarrier:
         distributed.broadcast_object_list(keys, 0, self._group)
         self._exit_key = keys[0]
         self._rank, self._arrival_count = distributed.get_rank(), 0
-        # Runs on every rank's thread, with its group, if a rank does not leave in time.
-        self.on_timeout: Callable[[Any], None] | None = None
+        # Runs on every rank's thread, with its group, if the ranks cannot gather their shards.
+        self.on_failure: Callable[[Any], None] | None = None
         self._left_at: float | None = None
         self._report: ExitReport | None = None
-        self._final_states: list[_RankState] = []
+        self._match = NO_MATCH
         self._wakeup = threading.Event()  # this rank has left, or is closing
         self._is_closed = False
         self._failure: str | None = "the loop has ended"
@@ -125,14 +126,14 @@ class ExitBarrier:
             self._thread.join()
         if self._failure:
             raise RuntimeError(self._failure)
-        return _combine_reports(self._final_states)
+        return self._match
 
     def close(self) -> None:
         atexit.unregister(self.close)
         self._is_closed = True
         self._wakeup.set()
         self._thread.join()
-        self.on_timeout = None
+        self.on_failure = None
         release_group(self._group)
 
     def _list_heartbeats(self) -> list[int]:
@@ -144,21 +145,23 @@ class ExitBarrier:
                 self._store.add(f"{self._exit_key}/{self._rank}", 1)
                 if self._store.check([self._exit_key]):
                     states = self._exchange_states()
-                    if all(state.report for state in states):
-                        self._failure, self._final_states = None, states
-                        return
-                    self._check_timeout(states)
+                    with self._report_failure():
+                        if all(state.report for state in states):
+                            self._match, self._failure = _combine_reports(states), None
+                            return
+                        _validate_wait(states)
                 self._wakeup.wait(POLL_SECONDS)
         except (RuntimeError, ValueError) as error:  # the latter after `destroy_process_group`
             self._failure = str(error)
 
-    def _check_timeout(self, states: list[_RankState]) -> None:
+    @contextlib.contextmanager
+    def _report_failure(self) -> Iterator[None]:
         try:
-            _validate_wait(states)
+            yield
         except RuntimeError:
-            if self.on_timeout:
+            if self.on_failure:
                 with record_failure(self._group):
-                    self.on_timeout(self._group)
+                    self.on_failure(self._group)
             raise
 
     def _exchange_states(self) -> list[_RankState]:

@@ -61,7 +61,7 @@ class HostCopy:
 
         self._private_names = schema_names
         self._watch_private_shards()
-        self.exit_barrier.on_timeout = save_boundary
+        self.exit_barrier.on_failure = save_boundary
 
     def record_boundary(self) -> None:
         self._boundary_count += 1
