@@ -84,5 +84,5 @@ def test_revocation_changes_versions_that_are_no_longer_retained(cluster, client
 
     cluster.operator.revoke_site("c")
 
-    assert cluster.operator.get_evaluation(1)["auc"].mean == 0.8
     wait_until(lambda: read_page(cluster)[0] == "0.8", 60)
+    assert cluster.operator.get_evaluation(1)["auc"].mean == 0.8

@@ -74,11 +74,12 @@ class VersionRecord(Record):
             digest for entry in entries for chunk in entry.chunks for digest in chunk.state_digests
         )
 
-    def release_large_ledger(self) -> None:
-        """Discard a decoded ledger whose reports take megabytes, until its next use."""
+    def release_large_ledger(self) -> bool:
+        """Discard a decoded ledger whose reports take megabytes, and return whether it had one."""
         reports = self.ledger.evaluations.reports if "ledger" in vars(self) else ()
-        if sum(len(report.metrics) for report in reports) > MAX_DECODED_VALUE_COUNT:
-            del vars(self)["ledger"]
+        if is_large := sum(len(report.metrics) for report in reports) > MAX_DECODED_VALUE_COUNT:
+            del vars(self)["ledger"]  # its next use decodes it again
+        return is_large
 
     def matches_digest(self, digest: Digest) -> bool:
         """Return whether both documents are intact and belong to the version named `digest`."""

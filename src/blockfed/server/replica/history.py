@@ -86,9 +86,10 @@ class History:
 
     def append_record(self, record: VersionRecord) -> None:
         self._mark_committed(record.id)
-        for cached_record in self._cache.values():
-            if cached_record is not record:
-                cached_record.release_large_ledger()
+        for digest, cached in list(self._cache.items()):
+            is_saved = self._table.get_state(cached.header.number) is EntryState.SAVED
+            if cached is not record and cached.release_large_ledger() and is_saved:
+                del self._cache[digest]
         self._cache_record(record)
 
     async def load_chain(self, latest: VersionId) -> None:
