@@ -6,18 +6,14 @@ import shutil
 import pytest
 
 from blockfed import Client
-from blockfed.codec.kernels import HAS_LOSSLESS_EXTENSION
 from blockfed.protocol.errors import RequestError
 from blockfed.server.cluster.backup import write_backup
-from blockfed.testing.faults.disks import corrupt_file
 from tests.control.test_restore import move_data_aside, restore_cluster
 from tests.masks import harness as masks
 from tests.metadata.harness import run_scenario
 from tests.operations.test_access import NO_DIGESTS, get_status_code
 from tests.privacy import test_dp_cluster as dp_cluster
 from tests.privacy.dp_support import count_charged_steps, require_privacy
-from tests.replica.storage_harness import Model, Storage, build_storage
-from tests.replica.test_chains import find_longest_chain
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
@@ -66,24 +62,6 @@ def test_mask_nodes_on_old_disks_release_no_second_sum_of_an_update(tmp_path):
             released = service.seal_round(1, envelopes[1:]).released
 
     assert not released
-
-
-@pytest.mark.skipif(not HAS_LOSSLESS_EXTENSION, reason="no C extension")
-def test_replicas_combine_the_intact_parts_of_a_chain(tmp_path):
-    model = Model("int4", 64 << 10, 2)
-    storages = [build_storage(tmp_path / name, model, 7) for name in "ab"]
-    for storage, link_index in zip(storages, (1, 2), strict=True):
-        link = find_longest_chain(storage)[link_index]
-        corrupt_file(storage.chunks.directory / link.file_name, link.offset + 2)
-    first, second = storages = [Storage(storage.directory, model) for storage in storages]
-    first.peer, second.peer = second, first
-
-    for storage in storages:
-        for name in storage.chunks.list_file_names():
-            storage.chunks.verify_file(name)
-    incomplete_numbers = [storage.maintain_disk(model.records[-1]) for storage in storages * 3]
-
-    assert incomplete_numbers[-1] == []
 
 
 @pytest.fixture

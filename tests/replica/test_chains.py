@@ -209,6 +209,32 @@ def test_scrub_finds_damage_that_a_peer_repairs(tmp_path, damage, is_restarted, 
     assert chunks.corrupt_count == 0
 
 
+@CHUNK_SIZES
+@pytest.mark.parametrize("link_indexes", list(itertools.permutations([0, 1, 2, -1], 2)), ids=str)
+def test_replicas_combine_the_intact_parts_of_a_chain(tmp_path, link_indexes, chunk_bytes):
+    model = Model("int4", chunk_bytes, 2)
+    storages = [build_storage(tmp_path / name, model, 7) for name in "abc"]
+    for storage, index in zip(storages, link_indexes, strict=False):
+        link = find_longest_chain(storage)[index]
+        corrupt_file(storage.chunks.directory / link.file_name, link.offset + 2)
+        for name in storage.chunks.list_file_names():
+            storage.chunks.verify_file(name)
+        assert storage.maintain_disk(model.records[-1])  # it collects garbage without a peer
+    first, second, intact = storages
+    first.peer, second.peer = second, first
+
+    for storage in (first, second) * 3:
+        storage.maintain_disk(model.records[-1])
+
+    for _ in range(8):
+        record = model.advance_blocks()
+        for storage in storages:
+            storage.assert_complete()
+            storage.commit_version(record)
+    assert first.chunks.list_digests() == second.chunks.list_digests()
+    assert first.chunks.list_digests() == intact.chunks.list_digests()
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_unreadable_pack_loses_nothing(tmp_path, is_restarted):
     storage = build_storage(tmp_path, model := Model("int4"), 7)

@@ -87,6 +87,7 @@ class VersionStore:
         # By the number of a retained version without a readable record: a superset of its chunks.
         self._protected_digests: dict[int, set[Digest]] = {}
         self._pinned_bases: dict[int, set[Digest]] = {}  # by the ID of a running copy
+        self._repair_bases: set[Digest] = set()  # see `_protect_broken_chains`
         self._collection_lock = asyncio.Lock()
         self._archived_numbers: set[int] = set()  # retained for long, and no longer recent
         self._recent_lossy_steps: set[Digest] = set()  # of the other retained versions
@@ -146,6 +147,7 @@ class VersionStore:
                 unreadable_numbers.add(number)
         self._set_retained_versions(retained, state.archived_versions - state.recent_versions)
         await self._protect_unknown_chunks(unreadable_numbers)
+        await self._protect_broken_chains()
         await self._collect_garbage(state.latest.number)
         missing_numbers = await self._history.save_records(state.retained_versions)
         await asyncio.to_thread(
@@ -173,6 +175,8 @@ class VersionStore:
             except RequestError as error:
                 logger.warning("cannot copy version %d: %s", number, error)
                 incomplete_numbers.append(number)
+        if incomplete_numbers:  # the next call continues the chains from these
+            await self._copy_steps(dict.fromkeys(self._repair_bases))
         if skipped_number is None:
             await self._copy_steps(
                 dict.fromkeys(self._recent_lossy_steps.intersection(missing_digests))
@@ -259,6 +263,25 @@ class VersionStore:
             protected |= dict.fromkeys(new_numbers, digests)
         self._protected_digests = protected
 
+    async def _protect_broken_chains(self) -> None:
+        """After damage, keep the earlier revisions of each missing chunk.
+
+        A peer whose chain is broken at an earlier step can continue its own from one of them.
+        """
+        bases = set[Digest]()
+        if self._chunks.corrupt_count:
+            list_missing = partial(self._chunks.list_missing_digests, self._retained_digests)
+            missing_digests = set(await asyncio.to_thread(list_missing))
+            for number, content in list(self._retained.items()):
+                if missing_digests.isdisjoint(content.chunk_digests):
+                    continue
+                with contextlib.suppress(RequestError):  # an unreadable record stops no deletion
+                    manifest = (await self._history.read_version(number)).manifest
+                    for revision in list_revisions(self._layout, manifest):
+                        if revision.digest in missing_digests:
+                            bases.update(step.base_digest for step in revision.steps)
+        self._repair_bases = bases
+
     async def _collect_garbage(self, latest_number: int) -> None:
         async with self._collection_lock:
             self._candidates = {n: c for n, c in self._candidates.items() if n > latest_number}
@@ -267,6 +290,7 @@ class VersionStore:
             kept_digests = self._retained_digests.union(
                 self._frozen_digests,
                 self._reservations,
+                self._repair_bases,
                 *self._protected_digests.values(),
                 *self._pinned_bases.values(),
             )
@@ -274,7 +298,9 @@ class VersionStore:
                 kept_digests.update(content.chunk_digests, content.lossy_steps)
             contents = (*self._retained.values(), *self._candidates.values())
             optional_digests = itertools.chain(
-                self._reservations.copy(), *(content.lossy_steps for content in contents)
+                self._reservations.copy(),
+                self._repair_bases,
+                *(content.lossy_steps for content in contents),
             )
             await asyncio.to_thread(self._chunks.remove_except, kept_digests, optional_digests)
 
@@ -300,7 +326,7 @@ class VersionStore:
             del self._pinned_bases[id(copy)]
 
     async def _copy_steps(self, sources: Mapping[Digest, Address | None]) -> None:
-        """Store the missing steps of `sources` that are available. None stands for the peers."""
+        """Store the available steps or bases among the missing `sources`. None means the peers."""
 
         def select_missing() -> dict[Digest, Address | None]:
             return {d: sources[d] for d in sorted(sources) if not self._chunks.find_chain(d)}
