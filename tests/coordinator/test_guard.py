@@ -378,7 +378,11 @@ def test_count_limit_has_the_true_median_unless_half_of_the_counts_are_outliers(
     assert holds.keys() == limits.keys() == limited_sites
 
 
-@pytest.mark.xfail(strict=True, reason="the allowance for 30 times the steps exceeds the fault")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the allowance for 30 times the steps exceeds the fault",
+)
 def test_fault_of_a_site_with_many_steps_is_refused():
     updates = [
         *create_updates(4, step_count=10),
@@ -410,14 +414,16 @@ def test_two_large_sites_beside_very_small_ones_are_only_limited(
     assert run_two_rounds(updates)[1] == {"large-0": limited_count, "large-1": limited_count}
 
 
-@pytest.mark.xfail(strict=True, reason="two honest sites can be as large")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two honest sites can be as large")
 def test_two_sites_with_a_5000_fold_count_are_refused():
     updates = create_updates(6) + create_updates(2, "faulty", count=5_000_000)
 
     assert run_two_rounds(updates)[1] == {"faulty-0": COUNT, "faulty-1": COUNT}
 
 
-@pytest.mark.xfail(strict=True, reason="no server can lower a masked update's weight")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no server can lower a masked update's weight"
+)
 def test_large_honest_masked_update_is_not_refused():
     large = create_update("large", 300_000).replace(applied_weights={BLOCK.name: 300_000})
 
@@ -480,13 +486,17 @@ def test_refusal_for_a_buffer_norm_names_the_buffers():
     assert "its buffers are 'token_counts';" in refusal.detail
 
 
-@pytest.mark.xfail(strict=True, reason="a first round has no limit, and acceptance is final")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a first round has no limit, and acceptance is final"
+)
 @pytest.mark.parametrize("fields", [{"count": 10**12}, {"norm": 10_000}], ids=["count", "norm"])
 def test_fault_in_a_first_round_holds_no_block(fields):
     assert HELD not in run_round([*create_updates(12), create_update("a", **fields)])[0].values()
 
 
-@pytest.mark.xfail(strict=True, reason="without step counts, an honest site can be as large")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="without step counts, an honest site can be as large"
+)
 def test_inflated_count_without_steps_gets_nine_tenths_of_the_weight():
     updates = [*create_updates(3), create_update("inflated", 250_000)]
 

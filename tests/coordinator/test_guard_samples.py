@@ -97,12 +97,16 @@ def test_sudden_growth_of_all_active_sites_is_refused_for_one_round(site_count):
     assert results == [dict.fromkeys(range(site_count), NORM), {}]
 
 
-@pytest.mark.xfail(strict=True, reason="a verdict cannot use the open round's other updates")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a verdict cannot use the open round's other updates"
+)
 def test_restart_of_a_schedule_gets_no_site_refused():
     assert create_block().commit_round([200] * 10) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like the restart of a schedule")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it looks like the restart of a schedule"
+)
 def test_lasting_fault_of_all_active_sites_stays_refused():
     assert create_block().commit_rounds([1000] * 3, 2)[1] == dict.fromkeys(range(3), NORM)
 
