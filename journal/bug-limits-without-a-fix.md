@@ -1,0 +1,35 @@
+# Recorded limits that stay open
+
+**Found by** a review of the manual's and the journal's limits, by a model. Each row was reproduced, and has a strict expected failure in `tests/known_issues/`.
+"By reasoning" marks an option that was not built.
+
+## No rule on the available input is right for both cases
+
+| Bug | Test in | The two cases |
+|---|---|---|
+| Old disks on all replicas serve outdated values, if no witness reports. | `test_lost_state.py` | The disks are identical to those of a cluster that was only stopped at the time of the snapshot. |
+| Old disks on all mask nodes release a second sum of one update. | The same | Likewise. The replicas know of the later seal, but the service exists to distrust them. |
+| A restore of both a site and the cluster forgets privacy charges. | The same | No record of the later steps remains. Charging the whole budget after every restore would end each honest site's study. |
+| A loss term that pulls toward old weights undoes a version. | `test_training_loops.py` | Its gradients equal those of data that disagrees with the version. |
+| `audit agreement` names an honest site with another prevalence, and misses shuffled labels among three sites. | `test_bad_sites.py` | [No limit on the cosines](agreement.md) separates them. The alert changes no weight. |
+| An evaluation with over 1,000 times the others' examples is omitted. | `test_residual_errors.py` | [A large site, and a count of tokens](bug-large-evaluation.md) |
+| A float32 step onto its own 16-bit cast is not sent. | The same | [A step, and a frozen 16-bit tensor](bug-rounding-as-training.md) |
+
+## A fix exists, at a cost that was not accepted
+
+| Bug | Test in | Options |
+|---|---|---|
+| A site of an older release narrows a masked sum of small values. | `test_masked_sums.py` | [No server can undo its rounding](masked-precision.md), so only refusing those releases would end it. |
+| A delayed seal of a discarded round ends a previous weight limit early, so the service refuses an accepted update. | The same | Shown at the mask service, not in a whole round. It sees the same requests if a site ignores its new limit. By reasoning: one more round of the old limit covers a single rollback, and weakens every lowering. A roster revision in the request is complete, but older mask nodes refuse unknown fields. |
+| An upload's size shows how many values changed. | `test_disclosures.py` | [Only uncompressed uploads conceal it](bug-unrecognized-tables.md), and they are 1.4 to 1.7 times as large. |
+| A worker serves chunks to a named operator whose addition a restore lost. | `test_lost_state.py` | The certificate was never revoked, and no replica gives it a new digest. `operator revoke` ends the access. By reasoning: refusing every named operator at workers breaks their `health`; a list of operators at each worker is a new message. |
+| An update that was persisted in a region becomes stale if that region stays lost. | `test_regions.py` | [A copy in another region](regions.md) sends each such update across regions, which `allowed_regions` can forbid. |
+
+## Not attempted
+
+| Bug | Test in | Lead |
+|---|---|---|
+| Refusals reveal the median norm. | `test_bad_sites.py` | Round the limit up to a power of two, as for counts. That admits faults of up to twice the size. |
+| Without `resume_progress`, steps outside an optimizer, or a reload of a tiny tensor, replace held training. | `test_training_loops.py` | Require that call in every round with held training. |
+| A held block's newest steps expire with its oldest. | The same | Keep one delta for each round. |
+| SIGTERM during a validation that swaps weights drops the steps since the snapshot. | The same | `copy_progress` prevents it, at the cost of a copy. |
