@@ -496,6 +496,19 @@ def test_each_value_below_one_unit_is_kept_without_announced_wide_chunks(tmp_pat
     np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)
 
 
+def test_each_value_below_one_unit_is_kept_beside_an_unchanged_tensor(tmp_path):
+    with start_federation(tmp_path) as masked, override_parameters(wide_chunks=""):
+        base = masked.fetch_version().tensors
+        delta = np.float32(0.4 * compute_scale(MAX_DELTA, masked.parameters.weight_capacity))
+        for index, factor in enumerate([0, 1.5, 1.5]):
+            changes = {"fusion.weight": base["fusion.weight"] + factor * delta}
+            masked.submit_update(index, 1, base | changes)
+        assert masked.close_round() == [None, None]
+        deltas = masked.fetch_version().tensors["fusion.weight"] - base["fusion.weight"]
+
+    np.testing.assert_allclose(deltas / delta, 1, rtol=0.1)
+
+
 def test_buffer_only_contribution_does_not_narrow_the_parameters(unshared_federation):
     masked = unshared_federation
     base = masked.fetch_version()

@@ -6,13 +6,10 @@ import numpy as np
 import pytest
 
 from blockfed import Client, UpdateRefusedError
-from blockfed.codec.masked import compute_scale, mask_values
+from blockfed.codec.masked import mask_values
 from blockfed.protocol import masks
 from tests.cluster.test_secure_aggregation import (
-    MAX_DELTA,
     commit_small_values,
-    override_parameters,
-    start_federation,
 )
 from tests.deterministic.masked import MaskAuditor
 from tests.deterministic.test_masked_rounds import (
@@ -118,20 +115,6 @@ def test_each_value_below_one_unit_is_kept_beside_a_narrow_update(tmp_path):
     delta_ratios, _ = commit_small_values(tmp_path, narrow_count=1)
 
     np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)
-
-
-def test_each_value_below_one_unit_is_kept_beside_an_unchanged_tensor(tmp_path):
-    with start_federation(tmp_path) as masked, override_parameters(wide_chunks=""):
-        base = masked.fetch_version().tensors
-        delta = np.float32(0.4 * compute_scale(MAX_DELTA, masked.parameters.weight_capacity))
-        for index, factor in enumerate([0, 1.5, 1.5]):
-            changes = {"fusion.weight": base["fusion.weight"] + factor * delta}
-            masked.submit_update(index, 1, base | changes)
-        if masked.close_round()[0]:
-            pytest.fail("the block is held")  # not the expected failure
-        deltas = masked.fetch_version().tensors["fusion.weight"] - base["fusion.weight"]
-
-    np.testing.assert_allclose(deltas / delta, 1, rtol=0.1)
 
 
 def test_delayed_seal_of_a_discarded_round_ends_no_previous_weight_limit(tmp_path):

@@ -235,11 +235,12 @@ class MaskingEncoder(DeltaEncoder):
                 units[name] = max(units[name], magnitude)
                 if not contains_chunk(self._mask.wide_chunks, index):
                     steps[name] = 1
-        names = [name for name, magnitude in units.items() if 0 < magnitude < MIN_NARROW_UNITS]
+        # An unchanged tensor too: a narrow member narrows the sum of the others' small values.
+        names = [name for name, magnitude in units.items() if magnitude < MIN_NARROW_UNITS]
         wide_chunks = widen_chunks(self._layout, self._mask.wide_chunks, names)
         if wide_chunks != self._mask.wide_chunks:
             raise NarrowChunkError(wide_chunks)
-        if coarse_tensors := [name for name in names if units[name] < steps[name]]:
+        if coarse_tensors := [name for name in names if 0 < units[name] < steps[name]]:
             logger.warning(
                 "the values of %s are below one unit of this site's masked update, so the rounding "
                 "adds noise of their own size; the operator can lower the weight capacity to the "

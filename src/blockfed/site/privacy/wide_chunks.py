@@ -7,7 +7,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.masks import contains_chunk, encode_chunk_set
 
-MIN_NARROW_UNITS = 32  # a changed tensor with a smaller largest magnitude needs wide chunks
+MIN_NARROW_UNITS = 32  # a tensor with a smaller largest magnitude needs wide chunks
 MAX_SHORT_TENSOR_VALUE_COUNT = 1 << 16  # as in a bias or a normalization layer
 
 
