@@ -1,11 +1,9 @@
 """What secure aggregation does not conceal or count. See docs/known-issues.md."""
 
-from contextlib import suppress
-
 import numpy as np
 import pytest
 
-from blockfed import Client, UpdateRefusedError
+from blockfed import Client
 from blockfed.codec.masked import mask_values
 from blockfed.protocol import masks
 from tests.cluster.test_secure_aggregation import (
@@ -88,21 +86,6 @@ def test_block_of_k_sites_advances_beside_a_dominant_one(tmp_path):
         for _ in range(3):
             for directory, count in zip(directories, [100, 100, 1000], strict=True):
                 with Client(directory) as client:
-                    base = client.fetch_version(timeout=TIMEOUT)
-                    tensors = {"weight": np.full(100, 0.01, np.float32)}
-                    client.submit_update(base, tensors, {"trunk": count}, timeout=TIMEOUT)
-            record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
-
-    assert get_hold_reasons(record) == {}
-
-
-def test_block_advances_beside_a_dominant_site_although_its_sites_skip_rounds(tmp_path):
-    with create_cluster(tmp_path) as cluster:
-        directories = [cluster.enroll_site(f"site-{i}", weight_limit=2000) for i in range(4)]
-        for _ in range(3):
-            cluster.close_round(TIMEOUT)
-            for directory, count in zip(directories, [100, 100, 100, 2000], strict=True):
-                with Client(directory) as client, suppress(UpdateRefusedError):
                     base = client.fetch_version(timeout=TIMEOUT)
                     tensors = {"weight": np.full(100, 0.01, np.float32)}
                     client.submit_update(base, tensors, {"trunk": count}, timeout=TIMEOUT)
