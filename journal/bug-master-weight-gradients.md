@@ -11,8 +11,9 @@ call looked like a step without a recorded forward pass, which disabled every ru
 **Fix.** `GradientLog` reads each parameter's segment of its master's gradient. The ranks' partitions are merged as FSDP2's shards are, and a
 part alone never counts as zero. `is_continued_step` is the one rule by which a group's call belongs to the previous step.
 
-**What failed.** Excluding a block with master weights whose layers were not called misses tables, compiled code and masked features. It also
+**What failed.** Excluding a block with master weights whose layers were not called misses compiled code and masked features. It also
 omitted a layer that trains without a call of its module. It remains for an exit on several ranks, which cannot merge gradients, and yields to a nonzero gradient.
+At such an exit, the momentum of an unused block in compiled code can still be declared.
 
 **Cost.** CPU time of an SGD step over 300 small masters, alternately on a loaded machine: 2.3, 2.8 and 2.5 ms against 1.6, 1.6 and 1.9 ms.
 Matching them by value and reading their gradients makes a round's first step take 90 ms. A weak dictionary of the masters made later steps take 4.6 ms.

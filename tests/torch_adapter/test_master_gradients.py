@@ -70,9 +70,11 @@ INPUTS = {
 }
 
 
-def create_round_runner(optimizer_name, is_compiled=False):
+def create_round_runner(optimizer_name, is_compiled=False, is_table_remote=False):
     model, selector = Model(), BlockSelector()
     optimizer = OPTIMIZERS[optimizer_name](model.parameters())
+    if is_table_remote:
+        model.codes.weight._hp_mapping = None
 
     def run_round(input_name, edit_model=lambda model: None):
         def take_steps(module):
@@ -99,6 +101,22 @@ def test_momentum_without_examples_is_not_declared(optimizer_name, input_name, i
     assert run_round("data") == ALL_BLOCKS
     assert run_round(input_name) == {"report", "head"}
     assert run_round("data") == ALL_BLOCKS
+
+
+def test_unused_table_in_an_unknown_partition_is_not_declared():
+    """An interrupted job cannot merge the gradients of other ranks."""
+    run_round = create_round_runner("zero", is_table_remote=True)
+
+    assert run_round("data") == ALL_BLOCKS
+    assert run_round("absent") == {"report", "head"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has neither calls nor gradients")
+def test_unused_compiled_table_in_an_unknown_partition_is_not_declared():
+    run_round = create_round_runner("zero", is_compiled=True, is_table_remote=True)
+    run_round("data")
+
+    assert run_round("absent") == {"report", "head"}
 
 
 @pytest.mark.parametrize("optimizer_name", OPTIMIZERS)

@@ -272,11 +272,15 @@ class RoundEvidence:
         trainable, gradients = [x for x in parameters if x.requires_grad], self._gradient_log
         if not (trainable and all(map(gradients.has_master, trainable)) and log.is_complete(block)):
             return False
-        if Gradient.NONZERO in map(gradients.get_gradient, trainable):
+        kinds = set(map(gradients.get_gradient, trainable))
+        if Gradient.NONZERO in kinds:
             return False
         # Other parameters may be used without a call of their module.
         layers = self._list_layer_weights([block])
-        return any(isinstance(layer, nn.Linear | _ConvNd) for _, layer in layers)
+        layer_types: tuple[type, ...] = nn.Linear, _ConvNd
+        if Gradient.UNKNOWN in kinds:  # known gradients show a table's edit, as of a codebook
+            layer_types += nn.Embedding, nn.EmbeddingBag
+        return any(isinstance(layer, layer_types) for _, layer in layers)
 
     def _is_edited(self, block: str) -> bool:
         """Return whether something other than an optimizer step is known to have trained it."""
