@@ -27,7 +27,10 @@ duration_seconds = 2.5
 min_contributors = 1
 max_staleness = {MAX_STALENESS}
 max_norm_ratio = inf
+[modalities.report]
+has_tokens = false
 [modalities.pathology]
+has_tokens = false
 min_contributors = 3
 [retention]
 recent_versions = 2000
