@@ -12,6 +12,7 @@
 | A restore of both a site and the cluster forgets privacy charges. | The same | No record of the later steps remains. Charging the whole budget after every restore would end each honest site's study. |
 | A loss term that pulls toward old weights undoes a version. | `test_training_loops.py` | Its gradients equal those of data that disagrees with the version. |
 | `audit agreement` names an honest site with another prevalence, and misses shuffled labels among three sites. | `test_bad_sites.py` | [No limit on the cosines](agreement.md) separates them. The alert changes no weight. |
+| After a late revocation or exclusion, the version that is then the best may be deleted. | `test_best_version.py` | Any version can become the best, so only retaining all of them is right. `--best` warns. |
 | An evaluation with over 1,000 times the others' examples is omitted. | `test_residual_errors.py` | [A large site, and a count of tokens](bug-large-evaluation.md) |
 | A float32 step onto its own 16-bit cast is not sent. | The same | [A step, and a frozen 16-bit tensor](bug-rounding-as-training.md) |
 

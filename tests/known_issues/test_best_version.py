@@ -1,0 +1,17 @@
+"""A best version that retention has deleted. See docs/known-issues.md."""
+
+import pytest
+
+from tests.control.test_best_version_lineage import commit_and_evaluate
+from tests.control.test_best_version_retention import clients, cluster  # noqa: F401
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_best_version_is_found_after_a_late_revocation(cluster, clients):  # noqa: F811
+    cluster.operator.change_settings({"retention.best_versions": 1})
+    for aucs in [(0.9, 0.1), *[(0.7, 0.7)] * 5]:
+        commit_and_evaluate(cluster, clients, auc=aucs)
+
+    cluster.operator.revoke_site("b")
+
+    assert cluster.operator.find_best_version("auc") == 1
