@@ -9,7 +9,11 @@ of its connections, against all the sites that only polled.
 
 **Fix.** While descriptors are exhausted, each sweep admits only the sites that were refused first, as many as the reserve has descriptors.
 A site keeps its position until it has had a long poll. One that has not retried for 3 s delays no other.
-In one run on an overloaded machine, the median site took 43 s and the last 78 s.
+
+**Still open.** The order is fair, but a turn of the queue stays slow. In two runs on a machine with a load average near 90, the median site took
+43 and 50 s. The last took 78 s in the first, and in the second about a tenth of the sites missed the 90 s. Keeping a site's position until a poll
+expires was no better in two runs, and was dropped. The likely cause is that each waiting site holds a descriptor for a whole poll of 5 s.
+Ending polls early at the limit was not tried.
 
 **Cost.** One sort of the refused sites each second. A descriptor can stay free until an eligible site retries. Nothing changes below the limit.
 
