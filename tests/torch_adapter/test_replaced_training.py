@@ -14,6 +14,7 @@ from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
 from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.boundaries import private_history
 from blockfed.torch.boundaries.private_history import PrivateHistory
 from blockfed.torch.boundaries.storage import PrivateStore, save_tensors
 from blockfed.torch.loops.round_runner import RoundRunner
@@ -94,6 +95,7 @@ def test_private_block_resumes_in_another_optimizer_mode(tmp_path, exit_mode, ch
             training_round.submit(COUNTS)
         federation.commit_steps()
         getattr(optimizer, checkpoint_mode)()
+        private_history._later_steps.clear()  # as in a new process
         resumed_model, resumed_optimizer = create_trainer(0)
         resumed_model.load_state_dict(model.state_dict())
         resumed_optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
