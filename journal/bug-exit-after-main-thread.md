@@ -7,11 +7,13 @@ and the version lacked the accepted update.
 
 **Cause.** The exit hook ran once, before the interpreter joined the program's threads.
 
-**Fix.** If threads remain, the hook starts one that joins them and runs the handlers again. A client repeats the
-persistence only if it has a new update, so an outage does not double `exit_timeout`. `atexit` was the first idea, but
-it never runs in a child of `multiprocessing`. Joining in the hook would deadlock with an executor's idle threads, which
-a later hook stops.
+**Fix.** The handlers run again in `atexit`. After that, and in a child of `multiprocessing`, which may skip `atexit`, a
+call that waits for an acceptance persists the update itself. A client repeats the persistence only if it has a new
+update, so an outage does not double `exit_timeout`.
 
-**Cost.** One thread at the exit of a program with threads.
+**What failed.** The first fix started a thread that joined the program's threads. A second independent test showed that
+it deadlocked with a thread that joins all others, and that it missed an update from an `atexit` handler.
+
+**Cost.** None before the exit.
 
 **Test.** `tests/cluster/test_retries_and_timeouts.py`.

@@ -27,3 +27,7 @@ values of deviation 0.02. It was never inferred from one tensor of 64 values. La
 48, 51 and 84 ms with the fix, alternately on an overloaded machine.
 
 **Test.** `tests/client/test_master_weights.py`, `tests/cluster/test_master_weight_rounding.py`.
+
+**A later correction.** The inference sampled `base.tensors`, which a trainer may overwrite. An independent test showed
+that masters in those arrays kept the error, and that their retry got another ID. It now samples the stored base, which
+reads a chunk for each of at most 16 tensors.

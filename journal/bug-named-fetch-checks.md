@@ -15,3 +15,6 @@ its frozen base. An update whose base is above the highest seen version asks the
 **Cost.** One request before such an update.
 
 **Test.** `tests/cluster/test_named_fetches.py`, and `test_update_from_a_retained_version_uses_the_current_settings`.
+
+**What failed.** The first fix wrote the pin and the frozen base's cache, so `fetch --name` failed with a small or
+read-only site directory. It now only reads both.

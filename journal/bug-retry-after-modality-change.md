@@ -15,3 +15,7 @@ block that the site lacks, and would have had the whole update refused.
 **Cost.** `reopen_version` scans the egress log for the base's digest, and parses only those lines.
 
 **Test.** `tests/cluster/test_retries_and_timeouts.py`.
+
+**What failed.** The first fix missed an added modality, with which `blockfed submit` declares one more block. After a
+refusal as a second update from that base, the command now tries the earlier update's blocks. Trying those first could
+silently omit a block from new content.

@@ -15,3 +15,9 @@ which no block had its contributors. A listening replica port means that the nod
 **Cost.** One shell for each job.
 
 **Test.** `tests/control/test_trial.py`.
+
+**What failed.** A second independent test broke the first fix in three ways. It counted the rounds before a slow job's
+first update, and stopped a healthy trial; a round now counts only after a new update of every job. The ranks of
+`torchrun` have their own sessions and survived; the shell now also kills each process with the job's ID in its
+environment. And a read-only job waited for ever after the others had succeeded; the trial now finishes the study for
+it.

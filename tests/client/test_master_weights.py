@@ -31,7 +31,7 @@ def test_cast_is_inferred_and_removed_from_every_tensor(dtype, step):
     base, steps = draw_tensors(generator, 1, 0.1), draw_tensors(generator, 0, step)
     masters = {name: x + steps[name] for name, x in round_tensors(base, dtype).items()}
 
-    assert infer_base_dtype(SCHEMA, base, masters, ["model"]) == dtype
+    assert infer_base_dtype(SCHEMA, base.get, masters, ["model"]) == dtype
     tensors = UnroundedTensors(SCHEMA, base.get, masters, dtype, is_inferred=True)
     for name, values in tensors.items():
         np.testing.assert_allclose(values - base[name], steps[name], atol=2e-7, rtol=0)
@@ -60,4 +60,7 @@ def test_training_that_returns_to_a_16_bit_checkpoint_is_no_cast(mean, deviation
             base[name] = (checkpoint[name] + step).astype("f4")
             trained[name] = (base[name] - reversed_share * step + noise).astype("f4")
 
-        assert infer_base_dtype(SCHEMA, base, trained, ["model"]) is None, (size, reversed_share)
+        assert infer_base_dtype(SCHEMA, base.get, trained, ["model"]) is None, (
+            size,
+            reversed_share,
+        )

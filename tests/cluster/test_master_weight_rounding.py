@@ -25,7 +25,8 @@ SIZE = 2000
 
 
 @pytest.mark.parametrize(
-    ("interface", "step_size"), [("client", 1e-4), ("file", 1e-4), ("option", 0.02)]
+    ("interface", "step_size"),
+    [("client", 1e-4), ("in_place", 1e-4), ("file", 1e-4), ("option", 0.02)],
 )
 def test_version_has_only_the_training(tmp_path, monkeypatch, interface, step_size):
     generator = np.random.default_rng(0)
@@ -33,7 +34,7 @@ def test_version_has_only_the_training(tmp_path, monkeypatch, interface, step_si
     step = generator.normal(0, step_size, SIZE).astype("f4")
     masters = {name: x.astype(bfloat16).astype("f4") for name, x in initial.items()}
     masters["report"] += step
-    if interface != "client":
+    if interface in ("file", "option"):
         masters["xray"] *= np.float32(1 - 1e-5)  # only weight decay, so it is not declared
     paths = [tmp_path / f"{name}.safetensors" for name in ("model", "base", "trained")]
     (config_path := tmp_path / "federation.toml").write_text(CONFIG)
@@ -48,8 +49,10 @@ def test_version_has_only_the_training(tmp_path, monkeypatch, interface, step_si
             cluster.close_round(TIMEOUT)
             return wait(submission, TIMEOUT)
 
-        if interface == "client":
+        if interface in ("client", "in_place"):
             base = client.fetch_version(timeout=TIMEOUT)
+            for name in masters if interface == "in_place" else ():
+                base.tensors[name][:] = masters[name]
             wait_for_outcome(client.submit_update(base, masters, COUNTS, timeout=TIMEOUT))
         else:
             monkeypatch.setattr(Submission, "wait", wait_for_outcome)

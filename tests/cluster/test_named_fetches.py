@@ -163,3 +163,12 @@ def test_refused_report_answers_its_request(cluster, client, tmp_path):
 
     assert run_blockfed(*report).returncode
     assert client.list_evaluation_requests(TIMEOUT) == []
+
+
+def test_command_exports_a_named_version_without_a_write_to_the_site_directory(cluster, tmp_path):
+    site_directory = cluster.enroll_site("exporting")
+    paths = set(site_directory.rglob("*"))
+
+    run_blockfed("fetch", site_directory, "--name=release", "-o", tmp_path / "file", check=True)
+
+    assert set(site_directory.rglob("*")) == paths

@@ -19,8 +19,11 @@ from tests.support import run_blockfed, wait_until
 
 COUNTS = {"fusion": 100, "encoder.xray": 100}
 LATE_THREAD_PROGRAM = """
-import sys, threading
+import atexit, sys, threading
 from concurrent.futures import ThreadPoolExecutor
+
+if sys.argv[2] == "atexit":  # it runs after the client's own handler
+    atexit.register(lambda: train_round())
 from blockfed import Client
 from blockfed.site.submission.persistence import UpdatePersister
 
@@ -33,6 +36,12 @@ def train_round():
     base = client.fetch_version()
     client.submit_update(base, {k: x + 1 for k, x in base.tensors.items()}, {"fusion": 1})
 
+def join_other_threads():
+    train_round()
+    for thread in set(threading.enumerate()) - {threading.current_thread()}:
+        if not thread.daemon:
+            thread.join()
+
 def start_exit():
     wait_until_persisted = Client.start_exit(client)
     has_hook_run.set()
@@ -43,8 +52,8 @@ client, has_hook_run = Client(sys.argv[1]), threading.Event()
 client.start_exit = start_exit
 if sys.argv[2] == "executor":
     ThreadPoolExecutor().submit(train_round)
-else:
-    threading.Thread(target=train_round).start()
+elif sys.argv[2] == "thread":
+    threading.Thread(target=join_other_threads).start()
 """
 
 
@@ -93,16 +102,22 @@ def test_refused_update_opens_no_block_that_the_site_lacks(federation):
     assert list(client.reopen_version(base.id, timeout=TIMEOUT).block_revisions) == ["fusion"]
 
 
-def test_repeated_command_after_the_removal_of_a_modality_prints_the_outcome(federation, tmp_path):
-    (client,) = federation.add_clients(1)
+@pytest.mark.parametrize(("old_modalities", "new_modalities"), [(["xray"], []), ([], ["xray"])])
+def test_repeated_command_after_a_change_of_modalities_prints_the_outcome(
+    federation, tmp_path, old_modalities, new_modalities
+):
+    (client,) = federation.add_clients(1, old_modalities)
+    counts = COUNTS if old_modalities else {"fusion": 100}
     base_path, path = tmp_path / "base.safetensors", tmp_path / "trained.safetensors"
     run_blockfed("fetch", client.directory, "-o", base_path, check=True)
     base = client.fetch_version(timeout=TIMEOUT)
     save_file(add_noise(base, 0), path)
-    submission = client.submit_update(base, load_file(path), COUNTS, timeout=TIMEOUT)
+    submission = client.submit_update(base, load_file(path), counts, timeout=TIMEOUT)
     number = federation.close_round()
     submission.wait(TIMEOUT)
-    remove_modalities(federation, client.directory)
+    operator = federation.cluster.operator
+    operator.update_site(client.directory.name, modalities=new_modalities, timeout=TIMEOUT)
+    client.fetch_version(timeout=TIMEOUT)
 
     arguments = client.directory, path, "--base", base_path, "--count=xray=100"
     result = run_blockfed("submit", *arguments, check=True)
@@ -146,7 +161,7 @@ def test_update_from_a_retained_version_uses_the_current_settings(federation, ch
     assert sorted(submission.wait(TIMEOUT).held_blocks) == sorted(COUNTS)
 
 
-@pytest.mark.parametrize("mode", ["thread", "executor"])
+@pytest.mark.parametrize("mode", ["thread", "executor", "atexit"])
 def test_exit_persists_the_update_of_a_thread_that_outlives_the_main_one(federation, mode):
     command = [sys.executable, "-c", LATE_THREAD_PROGRAM, federation.enroll_site([]), mode]
 

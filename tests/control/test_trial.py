@@ -5,6 +5,8 @@ import json
 import signal
 import subprocess
 import sys
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -12,6 +14,7 @@ import pytest
 from blockfed.cli import trial as trial_command
 from blockfed.errors import EXPECTED_ERROR_STATUS
 from blockfed.testing import LocalCluster
+from blockfed.testing import trial as trial_module
 from tests.control.harness import run_command, write_federation_files
 from tests.support import wait_until
 
@@ -40,7 +43,8 @@ with Client(os.environ["BLOCKFED_SITE_DIRECTORY"]) as client:
 FORKING_SCRIPT = r"""
 import os, time
 
-os.fork()
+if os.fork() == 0:
+    os.setsid()  # as a rank of torchrun does
 os.write(1, b"%d\n" % os.getpid())
 time.sleep(200)
 """
@@ -137,3 +141,33 @@ def test_trial_starts_no_nodes_beside_those_that_lack_a_leader(cluster, monkeypa
     trial_command._start_nodes(cluster.operator, contextlib.ExitStack(), [])
 
     assert list(replies) == []
+
+
+def build_trial(operator=None, **exit_statuses):
+    jobs = [
+        SimpleNamespace(name=k, exit_status=x, is_running=x is None, is_read_only=k == "reader")
+        for k, x in exit_statuses.items()
+    ]
+    return trial_module.Trial(operator, jobs, None, print)
+
+
+def test_rounds_before_the_first_update_of_a_slow_job_are_not_idle():
+    trial = build_trial(fast=None, slow=None)
+
+    for number in range(1, 2 * trial_module.MAX_IDLE_ROUNDS):
+        trial._last_rounds = {"fast": number, "slow": 0}
+        status = SimpleNamespace(is_finished=False, latest=SimpleNamespace(number=number))
+        trial._count_idle_round(status, is_idle=True)
+
+    assert trial._idle_numbers == []
+
+
+@pytest.mark.parametrize("exit_status", [None, 0, 1])
+def test_study_finishes_once_only_read_only_jobs_remain(monkeypatch, exit_status):
+    monkeypatch.setattr(trial_module, "READER_GRACE_SECONDS", -1)
+    operator = Mock()
+    trial = build_trial(operator, trainer=exit_status, reader=None)
+
+    trial._finish_for_readers(SimpleNamespace(is_finished=False, is_paused=False))
+
+    assert operator.finish_study.called == (exit_status is not None)

@@ -51,11 +51,12 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level
     [(False, 3), (True, 1)],
     ids=["of 0.3.0", "of 0.3.1"],
 )
+@pytest.mark.parametrize("level", range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION))
 def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(
-    has_worker_list, stopped_count
+    has_worker_list, stopped_count, level
 ):
     async def scenario(simulation):
-        cluster, auditor, level = simulation.cluster, simulation.auditor, PROTOCOL_VERSION - 1
+        cluster, auditor = simulation.cluster, simulation.auditor
         await simulation.wait_for_progress()
         auditor.is_void_justified = True
         state_store = get_context(simulation).state_store

@@ -28,6 +28,7 @@ from blockfed.site.client import Client
 from blockfed.site.dry_run import DryRun
 from blockfed.site.exchange import TrainedFile, read_base_version, write_base_file
 from blockfed.site.private_versions import SiteReader
+from blockfed.site.submission.missing_base import list_sent_blocks
 from blockfed.site.updates.block_changes import BlockChange, BlockClassifier
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
 from blockfed.site.updates.master_weights import UnroundedTensors, infer_base_dtype
@@ -37,6 +38,12 @@ Number = TypeVar("Number", int, float)
 NAME_REMEDY = (
     "The file must have the names of the module's state_dict(); with Transformers, call "
     "save_pretrained(..., save_original_format=False)"
+)
+# What a second update from one base gets, depending on the base's age.
+RETRY_REASONS = (
+    RefusalReason.DUPLICATE_UPDATE,
+    RefusalReason.STALE_BASE_VERSION,
+    RefusalReason.BASE_ROLLED_BACK,
 )
 
 WaitOption = Annotated[
@@ -189,14 +196,21 @@ def submit_update(
         arguments |= _select_blocks(
             client.get_schema(timeout), version, trained_file, example_counts, base_dtype
         )
+        options: dict[str, Any] = {"timeout": timeout, "on_progress": on_progress}
+        sent_blocks = list_sent_blocks(client.directory, base_id)
         try:
-            submission = client.submit_update(**arguments, timeout=timeout, on_progress=on_progress)
+            outcome = client.submit_update(**arguments, **options).wait(timeout)
         except UpdateRefusedError as error:
             unknown_names = arguments["tensors"].keys() - client.get_schema(timeout).tensors.keys()
             if error.reason is RefusalReason.SCHEMA_MISMATCH and unknown_names:
                 raise UpdateRefusedError(error.reason, f"{error.detail}. {NAME_REMEDY}") from None
-            raise
-        outcome = submission.wait(timeout)
+            counts = arguments["example_counts"]
+            if error.reason not in RETRY_REASONS or not set() < sent_blocks < counts.keys():
+                raise
+            # It may be the retry of an update that omitted a block which the site has since gained.
+            arguments["example_counts"] = {b: n for b, n in counts.items() if b in sent_blocks}
+            arguments["buffer_only_blocks"] = sent_blocks & set(arguments["buffer_only_blocks"])
+            outcome = client.submit_update(**arguments, **options).wait(timeout)
         frozen_blocks = sorted(client.get_frozen_blocks(timeout).union(outcome.frozen_blocks))
     if as_json:
         declaration = {
@@ -226,7 +240,7 @@ def _select_blocks(
     dtype = (
         base_dtype.name
         if base_dtype
-        else infer_base_dtype(schema, version.tensors, tensors, block_counts)
+        else infer_base_dtype(schema, version.tensors.get, tensors, block_counts)
     )
     if dtype:
         tensors = UnroundedTensors(

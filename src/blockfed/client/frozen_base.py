@@ -39,9 +39,17 @@ logger = logging.getLogger(__name__)
 
 
 class FrozenBaseReader:
-    """Without `site_directory`, nothing is cached on disk."""
+    """Without `site_directory`, it uses no cache on disk. With `is_read_only`, it adds none."""
 
-    def __init__(self, leader: LeaderClient, schema: Schema, site_directory: Path | None) -> None:
+    def __init__(
+        self,
+        leader: LeaderClient,
+        schema: Schema,
+        site_directory: Path | None,
+        *,
+        is_read_only: bool = False,
+    ) -> None:
+        self._is_read_only = is_read_only
         self.last_error: RequestError | None = None
         self._leader = leader
         self._schema = schema
@@ -79,7 +87,7 @@ class FrozenBaseReader:
             await asyncio.to_thread(_load_cached_chunks, directory, targets)
 
         async def store_chunk(digest: Digest, content: memoryview) -> None:
-            if directory:
+            if directory and not self._is_read_only:
                 await asyncio.to_thread(_write_cached_chunk, directory, digest, content)
             for target in targets.pop(digest):
                 target[:] = content

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from blockfed.client.fetch import Profile, VersionUnavailableError
 from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
-from blockfed.client.session import RENEWAL_GRACE_SECONDS, Session
+from blockfed.client.session import RENEWAL_GRACE_SECONDS
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.version_cache import Version
 from blockfed.model.evaluation import RequestedEvaluation
@@ -31,7 +31,7 @@ from blockfed.site.evaluation import (
     list_unanswered_requests,
     record_answer,
 )
-from blockfed.site.exit_hook import exit_handlers
+from blockfed.site.exit_hook import exit_handlers, has_last_hook_run
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.private_versions import SiteReader
 from blockfed.site.rounds import RoundInfo, fetch_round_info
@@ -52,7 +52,7 @@ logger = logging.getLogger(__name__)
 class Submission:
     """An update that the client resends, if the cluster asks, until its outcome is final."""
 
-    def __init__(self, session: Session, update: PendingUpdate) -> None:
+    def __init__(self, session: "Client", update: PendingUpdate) -> None:
         self.base_version = update.declaration.base.number
         self.encoding = update.declaration.encoding
         self.size_ratios = update.size_ratios
@@ -72,6 +72,7 @@ class Submission:
     def wait_until_accepted(self, timeout: float | None = None) -> None:
         """Return once the update is accepted, or raise `UpdateRefusedError`."""
         self._session.run_coroutine(self._update.wait_until_accepted(), timeout)
+        self._session._persist_during_exit()
 
     def wait(self, timeout: float | None = None) -> Outcome:
         """Return how the update was counted, or raise `UpdateRefusedError`."""
@@ -307,7 +308,9 @@ class Client(SiteReader):
             return update
 
         with short_switch_interval:
-            return Submission(self, self.run_coroutine(submit_and_wait(), timeout))
+            submission = Submission(self, self.run_coroutine(submit_and_wait(), timeout))
+        self._persist_during_exit()
+        return submission
 
     def start_update(
         self,
@@ -392,6 +395,10 @@ class Client(SiteReader):
         """
         prepared = prepare_report(self.directory, example_counts, features, bins)
         return self.run_coroutine(send_report(self._leader, self.directory, prepared), timeout)
+
+    def _persist_during_exit(self) -> None:
+        if has_last_hook_run.is_set():
+            self.start_exit()()
 
     def _cancel_lock_waits(self) -> None:
         """The interpreter joins the pool's threads. This repeats, because updates are retried."""

@@ -2,12 +2,11 @@
 
 import atexit
 import concurrent.futures.thread  # noqa: F401  # its hook must be older, so that it runs later
+import multiprocessing
 import threading
 import weakref
 from collections.abc import Callable
 from typing import Protocol
-
-from blockfed.transport.thread_pool import THREAD_NAME
 
 
 class ExitHandler(Protocol):
@@ -16,6 +15,7 @@ class ExitHandler(Protocol):
 
 
 exit_handlers: weakref.WeakSet[ExitHandler] = weakref.WeakSet()
+has_last_hook_run = threading.Event()  # from then on, each call has to do that work itself
 
 
 def _run_exit_handlers() -> None:
@@ -23,29 +23,17 @@ def _run_exit_handlers() -> None:
         wait_until_done()
 
 
-def _list_program_threads() -> list[threading.Thread]:
-    """Return the program's threads that the interpreter joins before it exits."""
-    threads = set(threading.enumerate()) - {threading.main_thread()}
-    return [x for x in threads if x.is_alive() and not x.daemon and x.name != THREAD_NAME]
-
-
-def _run_after_last_thread() -> None:
-    while threads := _list_program_threads():
-        threads[0].join()
+def _run_last_handlers() -> None:
+    has_last_hook_run.set()
     _run_exit_handlers()
 
 
-def _handle_exit() -> None:
-    """Run the handlers now, and again after any threads that outlive the main thread."""
-    has_threads = bool(_list_program_threads())
+def _run_first_handlers() -> None:
+    if multiprocessing.parent_process():  # its child may end without `atexit`
+        has_last_hook_run.set()
     _run_exit_handlers()
-    if has_threads:
-        thread = threading.Thread(target=_run_after_last_thread, name=THREAD_NAME, daemon=False)
-        try:
-            thread.start()
-        except RuntimeError:  # Python 3.12.0 to 3.12.2 start no thread here
-            atexit.register(_run_exit_handlers)
 
 
-# `atexit` runs after the executors have shut down, and never in a child of `multiprocessing`.
-threading._register_atexit(_handle_exit)  # type: ignore[attr-defined]
+# The first runs when the main thread returns, and the second after the program's other threads.
+threading._register_atexit(_run_first_handlers)  # type: ignore[attr-defined]
+atexit.register(_run_last_handlers)

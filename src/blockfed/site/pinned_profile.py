@@ -89,13 +89,7 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
                 "comparison; check its private blocks with a dry run",
                 path,
             )
-        if stored and (changed_blocks := _find_changed_blocks(stored, layout.schema)):
-            raise SchemaChangeError(
-                f"the servers' schema changes the blocks {format_names(changed_blocks)}, which "
-                f"{path} pins; nothing was sent. A federation can only append blocks, so ask the "
-                "operator for the cause. To accept the new schema, delete that file and "
-                f"{COPY_FILE_NAME}"
-            )
+        _compare_schema(path, stored, layout.schema)
         stored, extensions = stored or received, layout.extensions
         # Another process may have pinned an extension that this one has not received yet.
         if extensions == stored.extensions[: len(extensions)]:
@@ -110,6 +104,23 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
         for target in paths:
             if merged != stored or not target.exists():
                 write_record(target, merged)
+
+
+def check_pinned_schema(site_directory: Path, schema: Schema) -> None:
+    """Raise as `pin_profile` does, without a write."""
+    _compare_schema(
+        site_directory / PROFILE_FILE_NAME, _read_stored_profile(site_directory), schema
+    )
+
+
+def _compare_schema(path: Path, stored: _StoredProfile | None, schema: Schema) -> None:
+    if stored and (changed_blocks := _find_changed_blocks(stored, schema)):
+        raise SchemaChangeError(
+            f"the servers' schema changes the blocks {format_names(changed_blocks)}, which "
+            f"{path} pins; nothing was sent. A federation can only append blocks, so ask the "
+            "operator for the cause. To accept the new schema, delete that file and "
+            f"{COPY_FILE_NAME}"
+        )
 
 
 def _read_stored_profile(site_directory: Path) -> _StoredProfile | None:

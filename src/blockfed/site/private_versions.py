@@ -1,5 +1,6 @@
 """The private blocks with which a site loaded each version. See journal/results-by-site.md."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import Collection
@@ -18,7 +19,7 @@ from blockfed.model.schema import Schema, format_names
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_VERSION_NAMES, VersionNames
 from blockfed.site.highest_version import read_highest_version
-from blockfed.site.pinned_profile import fetch_pinned_profile
+from blockfed.site.pinned_profile import check_pinned_schema
 from blockfed.site.privacy.policy import read_policy
 from blockfed.storage.model_file import ModelFile, write_safetensors
 
@@ -120,10 +121,13 @@ class SiteReader(VersionReader):
             delete_unneeded_files(self.directory, names)
 
     async def _fetch_profile(self) -> Profile:
-        return await fetch_pinned_profile(self.directory, self._leader)
+        profile = await super()._fetch_profile()  # an export must work with a read-only directory
+        await asyncio.to_thread(check_pinned_schema, self.directory, profile.layout.schema)
+        return profile
 
     def _read_highest_version(self) -> VersionId | None:
         return read_highest_version(self.directory)
 
     def _get_frozen_base(self, profile: Profile) -> FrozenBaseReader:
-        return FrozenBaseReader(self._leader, profile.layout.initial_schema, self.directory)
+        schema = profile.layout.initial_schema
+        return FrozenBaseReader(self._leader, schema, self.directory, is_read_only=True)

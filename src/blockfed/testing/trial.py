@@ -1,8 +1,7 @@
 """Runs a user's training script for each site of a local federation. See journal/local-trial.md."""
 
-import contextlib
 import os
-import signal
+import secrets
 import subprocess
 import time
 from collections.abc import Callable, Sequence
@@ -24,7 +23,15 @@ CALL_TIMEOUT_SECONDS = 120
 STOP_TIMEOUT_SECONDS = 60  # for a job to save its progress after SIGTERM
 # Rounds in which every block is held for one of these reasons count toward no stopping rule.
 IDLE_REASONS = frozenset({HoldReason.TOO_FEW_CONTRIBUTORS, HoldReason.FROZEN})
-MAX_IDLE_ROUNDS = 10  # consecutive ones
+MAX_IDLE_ROUNDS = 10  # consecutive ones, each after a new update of every remaining job
+READER_GRACE_SECONDS = 10  # for read-only jobs to end by themselves, after the last training one
+# Any end of this process ends the script's input. It then kills its process group, and each process
+# that has inherited the job's ID, such as a rank of torchrun in its own session.
+WATCHDOG_SCRIPT = """
+trap '' HUP INT TERM
+read line
+kill -KILL $(grep -lsxzF "$1" /proc/[0-9]*/environ | cut -d/ -f3) 0
+"""
 
 
 class SiteJob:
@@ -48,11 +55,12 @@ class SiteJob:
             **os.environ,
             "BLOCKFED_SITE_DIRECTORY": str(self._directory),
             "BLOCKFED_SITE_NAME": self.name,
+            "BLOCKFED_JOB_ID": (job_id := secrets.token_hex(16)),
         }
-        # The end of its input, which any end of this process causes, kills the job's whole group.
         self._watchdog = subprocess.Popen(
-            ["/bin/sh", "-c", "trap '' HUP INT TERM; read line; kill -KILL 0"],
+            ["/bin/sh", "-c", WATCHDOG_SCRIPT, "watchdog", f"BLOCKFED_JOB_ID={job_id}"],
             stdin=subprocess.PIPE,
+            stderr=subprocess.DEVNULL,
             process_group=0,
         )
         with self.log_path.open("ab") as log:
@@ -82,10 +90,8 @@ class SiteJob:
     def kill_process(self) -> None:
         """Also end the script's children, such as its data loaders."""
         if self._process:
-            with contextlib.suppress(ProcessLookupError):
-                os.killpg(self._watchdog.pid, signal.SIGKILL)
-            self._process.kill()  # it may have left the group
             self._watchdog.communicate()
+            self._process.kill()
             self._process.wait()
             self._process = self._kill_at = None
 
@@ -125,6 +131,9 @@ class Trial:
     ) -> None:
         self._operator, self._jobs, self._report = operator, jobs, report
         self._max_concurrent = min(max_concurrent or len(jobs), len(jobs))
+        self._last_rounds: dict[str, int] = {}  # by site
+        self._idle_numbers: list[int] = []  # of the rounds that count toward MAX_IDLE_ROUNDS
+        self._trained_at = time.monotonic()
 
     def run(self) -> ClusterStatus:
         """Return the cluster's status once every job has ended by itself, and its update counts."""
@@ -134,7 +143,6 @@ class Trial:
             self._report(
                 "[stopping] has no limit; `blockfed study finish` or Ctrl-C ends the trial."
             )
-        idle_round_count = 0
         while any(job.exit_status is None for job in self._jobs) or (
             status.update_counts[UpdateState.ACCEPTED] and not status.is_paused
         ):
@@ -147,25 +155,38 @@ class Trial:
                     f"{name} ({reason})" for name, reason in reasons.items() if reason
                 )
                 self._report(f"Version {status.latest.number} held {holds or 'no block'}.")
-                is_idle = set(reasons.values()) <= IDLE_REASONS and not status.is_finished
-                idle_round_count = idle_round_count + 1 if is_idle else 0
-            self._check_progress(status, idle_round_count)
+                self._count_idle_round(status, set(reasons.values()) <= IDLE_REASONS)
+            self._finish_for_readers(status)
         return status
 
-    def _check_progress(self, status: ClusterStatus, idle_round_count: int) -> None:
-        """Raise if the remaining jobs would wait for a final version that cannot come."""
-        failed_names = [job.name for job in self._jobs if job.exit_status]
-        jobs = [job for job in self._jobs if job.exit_status is None]
-        if not jobs or status.is_finished:
-            return
-        if idle_round_count >= MAX_IDLE_ROUNDS:
-            cause = f"no block had its min_contributors in {idle_round_count} rounds"
-        elif failed_names and all(job.is_read_only for job in jobs):
-            cause = "only read-only sites remain"
-        else:
-            return
-        failures = f"; the job failed at {format_names(failed_names)}" if failed_names else ""
-        raise BlockfedError(f"the trial is stopped, because {cause}{failures}")
+    def _list_remaining_trainers(self) -> list[SiteJob]:
+        return [job for job in self._jobs if job.exit_status is None and not job.is_read_only]
+
+    def _count_idle_round(self, status: ClusterStatus, is_idle: bool) -> None:
+        """Raise if the remaining jobs are too few to reach a final version."""
+        trainers, numbers = self._list_remaining_trainers(), self._idle_numbers
+        if not (is_idle and trainers) or status.is_finished:
+            numbers.clear()
+        elif all(self._last_rounds.get(job.name, 0) > max(numbers, default=0) for job in trainers):
+            numbers.append(status.latest.number)
+        if len(numbers) >= MAX_IDLE_ROUNDS:
+            names = [job.name for job in self._jobs if job.exit_status]
+            raise BlockfedError(
+                "the trial is stopped, because no block had its min_contributors in "
+                f"{len(numbers)} rounds"
+                + (f"; it failed at {format_names(names)}" if names else "")
+            )
+
+    def _finish_for_readers(self, status: ClusterStatus) -> None:
+        """Read-only jobs may wait for a final version, which no stopping rule would now bring."""
+        is_waiting = any(job.is_running for job in self._jobs) and not status.is_finished
+        has_trainers = any(not job.is_read_only for job in self._jobs)
+        if self._list_remaining_trainers() or status.is_paused or not (is_waiting and has_trainers):
+            self._trained_at = time.monotonic()
+        elif time.monotonic() - self._trained_at > READER_GRACE_SECONDS:
+            self._report("Only read-only jobs remain, so the study finishes.")
+            self._operator.finish_study(CALL_TIMEOUT_SECONDS)
+            self._trained_at = time.monotonic()
 
     def stop_jobs(self) -> None:
         """A second Ctrl-C kills them."""
@@ -189,7 +210,9 @@ class Trial:
         if self._operator.call(GET_LATEST, Empty(), CALL_TIMEOUT_SECONDS) != status.latest:
             return  # `sites` may describe either round
         number = status.latest.number + 1
-        last_rounds = {site.name: _find_last_round(site, number) for site in sites}
+        self._last_rounds = last_rounds = {
+            site.name: _find_last_round(site, number) for site in sites
+        }
         jobs = [job for job in self._jobs if job.exit_status is None]
         trainers = [job for job in jobs if not job.is_read_only]
         is_limited = len(trainers) > self._max_concurrent and not status.is_finished

@@ -7,6 +7,7 @@ training in float32 does not. See journal/bug-master-weight-rounding.md.
 import contextlib
 import math
 from collections.abc import Callable, Collection, Iterator, Mapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -73,19 +74,20 @@ def remove_base_rounding(
     """Return `tensors` as if their training had started from the exact `base`."""
     schema = layout.schema
 
-    def read_stored_tensor(name: str) -> NDArray[Any] | None:
-        """A trainer may have changed `base.tensors` in place."""
+    def read_stored_tensor(name: str, min_count: float = math.inf) -> NDArray[Any] | None:
+        """Return at least `min_count` values. A trainer may have changed `base.tensors`."""
         if (tensor := schema.tensors[name]).block not in base.block_revisions:
             return None
         parts = [
             base.read_values(chunk)[piece.chunk_range]
             for chunk in layout.blocks[tensor.block].trainable_chunks
             for piece in chunk.slices
-            if piece.name == name
+            if piece.name == name and piece.start < min_count
         ]
         return np.concatenate(parts).astype(get_dtype(tensor.dtype), copy=False)
 
-    if (dtype := infer_base_dtype(schema, base.tensors, tensors, blocks)) is None:
+    read_sample = partial(read_stored_tensor, min_count=SAMPLE_SIZE)
+    if (dtype := infer_base_dtype(schema, read_sample, tensors, blocks)) is None:
         return tensors
     return UnroundedTensors(schema, read_stored_tensor, tensors, dtype, is_inferred=True)
 
@@ -93,7 +95,7 @@ def remove_base_rounding(
 @np.errstate(all="ignore")
 def infer_base_dtype(
     schema: Schema,
-    base_tensors: Mapping[str, NDArray[Any]],
+    read_base: Callable[[str], NDArray[Any] | None],  # at least `SAMPLE_SIZE` values
     tensors: Mapping[str, Any],
     blocks: Collection[str],
 ) -> str | None:
@@ -102,15 +104,14 @@ def infer_base_dtype(
         name
         for name, tensor in schema.tensors.items()
         if tensor.block in blocks and tensor.kind is TensorKind.PARAMETER
-        if tensor.element_count >= MIN_DISTINCT_VALUES and name in tensors and name in base_tensors
+        if tensor.element_count >= MIN_DISTINCT_VALUES and name in tensors
     ]
     names.sort(key=lambda name: schema.tensors[name].element_count)
     samples = []
     for name in names[:: max(math.ceil(len(names) / SAMPLED_TENSOR_COUNT), 1)]:
-        if (trained := _convert_master(schema, name, tensors[name])) is not None:
-            old, new = (
-                x.flat[:SAMPLE_SIZE].astype(np.float32) for x in (base_tensors[name], trained)
-            )
+        trained = _convert_master(schema, name, tensors[name])
+        if trained is not None and (base := read_base(name)) is not None:
+            old, new = (x.flat[:SAMPLE_SIZE].astype(np.float32) for x in (base, trained))
             # `round_base` recognizes values that are exact in 16 bits, and a mix has both kinds.
             is_master = (new != old) & (new.view(np.uint32) & UNUSED_BITS["F16"] != 0)
             old, new = old[is_master], new[is_master]
