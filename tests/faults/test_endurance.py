@@ -12,8 +12,10 @@ import pytest
 from blockfed.client import attestation
 from blockfed.client.fetch import VersionUnavailableError
 from blockfed.client.leases import VersionLease
+from blockfed.server.coordinator.records import ACTION_PREFIX
 from blockfed.server.deployment.nodes import WORKER_FILE_NAME, WorkerConfig
 from blockfed.server.replica import retained_versions
+from blockfed.server.replica.etcd_copies import read_prefix_copy
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.faults.chunk_files import list_intact_digests
 from blockfed.testing.faults.experiment import wait_until
@@ -87,6 +89,8 @@ def measure_file(path):
         return len(re.sub(rb"(?<=:) ?\d+", b"0", path.read_bytes()))
     if path.name == retained_versions.RETAINED_VERSIONS_FILE_NAME:
         return len(re.sub(rb"\d+", b"0", path.read_bytes()))
+    if path.name == "actions.json":
+        return len(re.sub(r"\d+", "0", str(read_prefix_copy(path.parent, ACTION_PREFIX))))
     return os.path.getsize(path)
 
 
@@ -95,6 +99,11 @@ def measure_resources(scenario):
     scenario.wait_for_replicas()
     directories = [replica.data_directory for replica in scenario.cluster.replicas]
     wait_until(lambda: not any(any(d.glob("chunks/*.pack")) for d in directories), "the snapshots")
+    # etcd keeps the last round's `round close`, and its copy follows a commit with a delay.
+    wait_until(
+        lambda: all(len(read_prefix_copy(d, ACTION_PREFIX) or ()) == 1 for d in directories),
+        "the removal of the earlier rounds' actions",
+    )
     usage = {}
     for node in scenario.cluster.nodes:
         process = psutil.Process(node.pid)
