@@ -14,6 +14,10 @@
 
 `--best` no longer fails if an omission decides: that check guarded against the deleted guess, and neither retention nor the plateau had it.
 
+**What failed.** Our first pattern for `1-auc` also matched `top1-acc` and `1yr_auc`. Decoding checks that `stopping.metric` has a direction, so no server
+of such a 0.4.0 study started after the upgrade. An independent test of the upgrade, by a model, found it before the release. The pattern now matches only
+`1` as a whole word, which 0.4.0 also treated as inverting. Of 333,333 generated names, none loses its direction of 0.4.0.
+
 **Cost.** A site that reports an unbounded metric in another unit now shifts the mean of every version, until `version exclude-report`. It shows as the worst or the best site.
 
-**Test.** `tests/aggregation/test_evaluation_means.py`, `tests/control/test_best_version_lineage.py`, `tests/control/test_model_card.py`, `tests/cli/test_site_tables.py`.
+**Test.** `tests/aggregation/test_evaluation_means.py`, `tests/control/test_best_version_lineage.py`, `tests/control/test_model_card.py`, `tests/cli/test_site_tables.py`, `tests/model/test_best_versions.py`.

@@ -1,3 +1,5 @@
+import json
+
 import pytest
 
 from blockfed.aggregation.evaluation_means import summarize_reports
@@ -146,6 +148,13 @@ def test_stopping_metric_has_the_first_slot(name, direction, expected):
 @pytest.mark.parametrize("name", ["graft_loss_auc", "finding_1_auc", "top_1_accuracy"])
 def test_last_word_decides_the_kind_of_a_metric(name):
     assert resolve_sign(name, None) == 1
+
+
+@pytest.mark.parametrize("name", ["top1-acc", "Top1-Accuracy", "1yr_auc", "rouge1-f1", "T1 - dice"])
+def test_stopping_metric_that_release_040_stored_without_direction_decodes(name):
+    stored = json.dumps({"metric": name, "max_rounds_without_improvement": 3})
+
+    assert resolve_sign(name, None, StoppingConfig.model_validate_json(stored)) == 1
 
 
 @pytest.mark.parametrize(

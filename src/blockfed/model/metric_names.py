@@ -11,14 +11,17 @@ MAXIMIZED_METRICS = frozenset(
     | {"sensitivity", "specificity", "bleu", "rouge", "psnr", "ssim", "r2"}
 )
 INVERTING_WORDS = frozenset({"neg", "negative", "negated", "minus", "inv", "inverse"})
-SUBTRACTION_PATTERN = re.compile(r"^-|^1(?![0-9])|(?<![0-9])1 *-")  # `1-auc`, but not `top_1_acc`
+# Matches `1-auc`, but not `top_1_acc` or `top1-acc`. No name may lose its direction in a release,
+# because a stored `stopping.metric` without `direction` would fail to decode.
+SUBTRACTION_PATTERN = re.compile(r"^-|^1(?![a-z0-9])|(?<![a-z0-9])1 *-")
 LOSS_WORDS = frozenset({"loss", "logloss", "nll", "perplexity", "entropy", "crossentropy", "bce"})
 
 
 def list_directions(metric_name: str) -> tuple[int, ...]:
     """Return (1,) if higher is better, (-1,) if lower is, and both if the name does not tell."""
     words = _split_words(metric_name)
-    if words and INVERTING_WORDS.isdisjoint(words) and not SUBTRACTION_PATTERN.search(metric_name):
+    is_subtraction = SUBTRACTION_PATTERN.search(metric_name.lower())
+    if words and INVERTING_WORDS.isdisjoint(words) and not is_subtraction:
         if words[-1] in MAXIMIZED_METRICS:
             return (1,)
         if words[-1] in MINIMIZED_METRICS:
