@@ -41,3 +41,15 @@ def test_backup_replaces_corrupt_metadata_and_keeps_the_complete_versions(operat
 
     assert "state" in read_snapshot(tmp_path).values
     assert read_earlier_backups(tmp_path).numbers == {0}
+
+
+def test_backup_detects_a_changed_digit_in_the_earlier_backups(operator, tmp_path, caplog):
+    for _ in range(2):
+        write_backup(operator, tmp_path, TIMEOUT_SECONDS)
+    assert "digest" not in caplog.text
+    path = tmp_path / "earlier-backups.json"
+    path.write_text(path.read_text().replace("0", "8"))
+
+    write_backup(operator, tmp_path, TIMEOUT_SECONDS)
+
+    assert read_earlier_backups(tmp_path).numbers == {0}

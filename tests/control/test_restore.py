@@ -19,6 +19,7 @@ from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Empty
 from blockfed.server.cluster.backup import write_backup
+from blockfed.server.cluster.backup_directory import read_snapshot, write_snapshot
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.deployment.federation import Federation
@@ -44,7 +45,7 @@ def wait_for_etcd_copies(cluster):
         snapshot = cluster.operator.call(GET_SNAPSHOT, Empty(), TIMEOUT)
         expected_values = {
             *(record.model_dump_json() for record in (*snapshot.actions, *snapshot.evaluations)),
-            *(value for key, value in snapshot.values.items() if key.startswith("statistics/")),
+            *(v for k, v in snapshot.values.items() if k.startswith(("statistics/", "budgets/"))),
         }
         copies = [read_prefix_copy(cluster.replicas[0].data_directory, p) for p in COPIED_PREFIXES]
         return None not in copies and expected_values <= {v for c in copies for v in c.values()}
@@ -92,6 +93,9 @@ def original(tmp_path_factory):
         commit_versions(cluster, site, 1)
         operator.name_version(6, "pending", timeout=TIMEOUT)  # no ledger has these changes
         report_statistics(site, {"trunk": 80}, timeout=TIMEOUT)
+        with Client(site.with_name("reader")) as client:
+            call = client._leader.call(MERGE_CHARGES, Charges(jobs={"1" * 16: CHARGE}))
+            client.run_coroutine(call, TIMEOUT)
         wait_for_etcd_copies(cluster)
         records = [operator.get_record(number, TIMEOUT) for number in range(7)]
         move_data_aside(cluster, directory / "survivor")
@@ -207,8 +211,28 @@ def test_snapshot_with_a_flipped_bit_is_refused(incident):
         incident.restore()
 
 
-def test_survivor_supplies_the_privacy_charges(incident):
-    charges = Charges.decode(incident.restore().values["budgets/trainer"])
+def test_survivor_without_a_version_is_refused(incident):
+    for path in incident.survivor.glob("versions/*"):
+        path.unlink()
+
+    with pytest.raises(ConfigurationError, match="has no version"):
+        incident.restore()
+
+
+def test_survivor_below_feature_level_5_may_have_outdated_copies(incident, caplog):
+    snapshot = read_snapshot(incident.backup)
+    state = ClusterState.decode(snapshot.values["state"]).replace(feature_level=4)
+    values = snapshot.values | {"state": state.model_dump_json()}
+    write_snapshot(incident.backup, snapshot.replace(values=values))
+
+    incident.restore()
+
+    assert "may have run a release that copies no actions" in caplog.text
+
+
+@pytest.mark.parametrize("site", ["trainer", "reader"], ids=["committed", "in the open round"])
+def test_survivor_supplies_the_privacy_charges(incident, site):
+    charges = Charges.decode(incident.restore().values[f"budgets/{site}"])
 
     assert list(charges.jobs.values()) == [CHARGE]
 

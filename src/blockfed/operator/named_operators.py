@@ -60,7 +60,8 @@ def add_operator(
     operator.call(ADD_OPERATOR, record, timeout)
     _revoke_ids(operator, name, _list_issued_ids(operator.directory, name), timeout)
     issued_directory = create_directory(operator.directory / ISSUED_DIRECTORY_NAME)
-    write_record(issued_directory / f"{record.credential_id}.json", record)
+    issued_record = record.replace(replicas_digest="")  # release 0.4.0 refuses that field
+    write_record(issued_directory / f"{record.credential_id}.json", issued_record)
     write_record(output_directory / CONNECTION_FILE_NAME, connection)
     peer = Peer(Role.OPERATOR, name, record.credential_id, access=record.access)
     authority.issue_credentials(peer, output_directory)

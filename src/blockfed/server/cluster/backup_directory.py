@@ -17,6 +17,7 @@ SNAPSHOT_FILE_NAME = "snapshot.json"
 EARLIER_BACKUPS_FILE_NAME = "earlier-backups.json"
 # Among the snapshot's values. The restore of an older release discards this prefix.
 SNAPSHOT_DIGEST_KEY = f"{OBSERVATION_PREFIX}snapshot-digest"
+EARLIER_BACKUPS_DIGEST_KEY = f"{OBSERVATION_PREFIX}earlier-backups-digest"
 
 logger = logging.getLogger(__name__)
 
@@ -35,7 +36,10 @@ def read_earlier_backups(directory: Path) -> EarlierBackups:
     """If the file is corrupt, every version whose chunks are present counts as one backup."""
     path = directory / EARLIER_BACKUPS_FILE_NAME
     try:
-        return read_record(path, EarlierBackups) if path.exists() else EarlierBackups()
+        if not path.exists():
+            return EarlierBackups()
+        _verify_earlier_backups(directory)
+        return read_record(path, EarlierBackups)
     except ConfigurationError as error:
         logger.warning("%s; every complete version in %s is kept", error, directory)
     backup = VersionDirectory(directory, is_read_only=True)
@@ -45,7 +49,19 @@ def read_earlier_backups(directory: Path) -> EarlierBackups:
     return EarlierBackups(numbers_by_backup={max(versions, default=0): numbers})
 
 
+def _verify_earlier_backups(directory: Path) -> None:
+    """The digest is in the snapshot, because older releases refuse a further field in this file."""
+    if (directory / SNAPSHOT_FILE_NAME).exists():
+        value = read_snapshot(directory).values.get(EARLIER_BACKUPS_DIGEST_KEY)
+        path = directory / EARLIER_BACKUPS_FILE_NAME
+        if value is not None and compute_digest(path.read_bytes()) not in value:
+            raise ConfigurationError(f"{path} does not match its digest")
+
+
 def write_snapshot(directory: Path, snapshot: Snapshot) -> None:
+    if (path := directory / EARLIER_BACKUPS_FILE_NAME).exists():
+        value = json.dumps({"digest": compute_digest(path.read_bytes())})
+        snapshot = snapshot.replace(values=snapshot.values | {EARLIER_BACKUPS_DIGEST_KEY: value})
     value = json.dumps({"digest": _compute_content_digest(json.loads(snapshot.encode()))})
     values = snapshot.values | {SNAPSHOT_DIGEST_KEY: value}
     write_record(directory / SNAPSHOT_FILE_NAME, snapshot.replace(values=values))

@@ -45,6 +45,7 @@ from blockfed.server.coordinator.state.observations import select_lost_workers
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.identity import write_restored_identity
 from blockfed.server.replica.charges import StoredCharges, read_charges
+from blockfed.server.replica.etcd_copies import read_prefix_copy
 from blockfed.server.replica.maintenance_api import RESTORE_POINT_FILE_NAME
 from blockfed.server.replica.retained_versions import (
     RETAINED_VERSIONS_FILE_NAME,
@@ -113,6 +114,13 @@ def restore_backup(
 
     if survivor_directory is None:
         _warn_of_named_revocations(replay.state)
+    elif replay.state.feature_level < 5:
+        logger.warning(
+            "below feature level 5, %s may have run a release that copies no actions, evaluations "
+            "or statistics; repeat those after version %d that `blockfed status` does not show",
+            survivor_directory,
+            latest.number,
+        )
     values = _build_values(snapshot, replay)
     values |= _merge_charges(values, survivor_directory, backup_number, highest_number)
     values |= select_newer_statistics(values, survivor_directory)
@@ -210,9 +218,11 @@ def _merge_charges(
 ) -> dict[str, str]:
     """Return the privacy charges of the backup's `values` and of the survivor, by key."""
     stored = read_charges(survivor_directory) if survivor_directory else StoredCharges()
-    charges = stored.merge_values(
-        {key: Charges.decode(v) for key, v in values.items() if key.startswith(BUDGET_PREFIX)}
-    )
+    open_values = survivor_directory and read_prefix_copy(survivor_directory, BUDGET_PREFIX)
+    for source in (open_values or {}, values):  # the former has those since the last commit
+        new = {key: Charges.decode(v) for key, v in source.items() if key.startswith(BUDGET_PREFIX)}
+        stored = stored.replace(values=stored.merge_values(new))
+    charges = stored.values
     if charges and (number := max(backup_number, stored.version_number)) < highest_number:
         logger.warning(
             "the copy of the privacy charges of %s ends at version %d; until each site has trained "

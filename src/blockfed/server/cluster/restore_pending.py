@@ -10,7 +10,7 @@ from blockfed.protocol.control import Snapshot
 from blockfed.protocol.statistics import SiteStatistics
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
-from blockfed.server.coordinator.state.audit import list_new_actions
+from blockfed.server.coordinator.state.audit import decode_action, list_new_actions
 from blockfed.server.replica.etcd_copies import read_prefix_copy
 
 logger = logging.getLogger(__name__)
@@ -19,7 +19,7 @@ logger = logging.getLogger(__name__)
 def read_pending_actions(survivor_directory: Path | None, restored: VersionRecord) -> list[Action]:
     """Return the survivor's actions that follow the ledger of `restored`, in order."""
     values = _read_round_values(survivor_directory, ACTION_PREFIX, restored)
-    actions = list_new_actions(restored.ledger, (Action.decode(value) for _, value in values))
+    actions = list_new_actions(restored.ledger, (decode_action(x.encode()) for _, x in values))
     if actions and (count := actions[0].sequence - restored.ledger.action_count):
         message = "the survivor's open round lacks the first %d actions after version %d"
         logger.warning(message, count, restored.manifest.number)

@@ -30,7 +30,15 @@ class RestoreSource:
         self.latest = backup_version  # the version to restore
         survivor_versions = self._directories[0].list_versions() if survivor_directory else {}
         if survivor_directory:
+            if not survivor_versions:
+                raise ConfigurationError(
+                    f"{survivor_directory} has no version; pass another replica's data, or "
+                    "restore without a survivor"
+                )
             self._check_common_history(survivor_versions, backup_version)
+            if (last_number := max(survivor_versions)) < backup_version.number:
+                message = "%s ends at version %d, before the backup's; another may have later ones"
+                logger.warning(message, survivor_directory, last_number)
             self._versions |= survivor_versions
             versions = survivor_versions | {backup_version.number: backup_version}
             self.latest = self._select_latest(versions, backup_version)

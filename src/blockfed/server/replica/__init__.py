@@ -8,7 +8,8 @@ A replica's data directory has:
   large. An empty file marks a lost record.
 - `candidates/`: The same, voted for and not yet seen committed. From feature level 5 also an
   empty directory, at which older releases exit.
-- `actions.json`, `charges.json`, `evaluations.json`, `retained-versions.json`, `statistics.json`:
+- `actions.json`, `budgets.json`, `charges.json`, `evaluations.json`, `retained-versions.json`,
+  `statistics.json`:
   Copies from etcd, for `restore --survivor`
 - `restore-point.json`: The values with which etcd starts after a restore
 - `etcd/`: The member's data, and the identity that exposes an old disk

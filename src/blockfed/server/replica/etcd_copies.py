@@ -4,6 +4,7 @@ Actions and evaluations enter a ledger with the next commit, which a finished st
 """
 
 import asyncio
+import contextlib
 import json
 import logging
 from collections.abc import Callable
@@ -14,11 +15,16 @@ from typing import NoReturn
 from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Digest, Record, compute_digest
-from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
+from blockfed.server.coordinator.records import (
+    ACTION_PREFIX,
+    BUDGET_PREFIX,
+    EVALUATION_PREFIX,
+    STATISTICS_PREFIX,
+)
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.records import read_record, write_record
 
-COPIED_PREFIXES = (ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX)
+COPIED_PREFIXES = (ACTION_PREFIX, BUDGET_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX)
 MIN_INTERVAL_SECONDS = 0.5
 MAX_BYTES_PER_SECOND = 256 << 10  # of each prefix, so that large evaluations delay no action
 RETRY_SECONDS = 5
@@ -65,6 +71,9 @@ async def _maintain_copy(
             pass
         except OSError as error:
             logger.warning("cannot write %s: %s", path, error)
+            with contextlib.suppress(OSError):  # a restore would take the old copy for complete
+                await asyncio.to_thread(path.unlink)
+            stored_values = None
             seconds = max(seconds, RETRY_SECONDS)
         await asyncio.sleep(seconds)
 
