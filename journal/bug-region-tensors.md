@@ -27,6 +27,10 @@ These options were rejected on paper:
 | Count by region, over its subgroups | Each subgroup's sum travels alone, so one below K would cross. |
 | Pass a sum from region to region | Each could subtract what it has passed on from the version. |
 
+**What failed.** Our first choice of the waiting side counted only the contributors of the block in conflict. An independent test, by a model, deferred a site that was
+also another block's K-th contributor, so two sites lost their training of that block. The side that keeps the most blocks at K now stays, before the age of the bases counts.
+One site can therefore wait in several rounds, up to `max_staleness`. If each side that can wait is needed by another block, one of those blocks is held.
+
 **Cost.** In a round with a conflict, one group resends, and the round is extended for it by up to 120 s. The deferred site's next update waits for that outcome.
 Restricted sites no longer spread over subgroups. If both sides are at `max_staleness`, a deferral would end an accepted update, so **the block is still held**.
 

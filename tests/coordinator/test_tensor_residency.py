@@ -19,21 +19,23 @@ REGIONS = {name: name for name in ("asia", "eu", "us")}
 CONFIG = 'name = "x"\ncluster.chunk_bytes = 4096\n[[blocks]]\nname = "trunk"\ntensors = ["*"]'
 HEADERS = {name: TensorHeader(dtype="F32", shape=(3, 1024)) for name in ("lower", "upper")}
 LAYOUT = Layout(build_schema(parse_config(CONFIG), HEADERS))
+TWO_BLOCK_CONFIG = CONFIG.replace("*", "lower") + '\n[[blocks]]\nname = "head"\ntensors = ["upper"]'
 
 
-def seal_updates(sites, frozen_tensors=None, max_staleness=12):
+def seal_updates(sites, frozen_tensors=None, max_staleness=12, layout=LAYOUT, blocks_by_site=None):
     """Accept `sites` with K = 3. "eu-0" uploads to eu, and "eu-0!" allows no other region."""
-    entries = {"trunk": BlockEntry(revision=0, contributor_count=0, chunks=())}
-    open_round = OpenRound(LAYOUT, VersionRecord.build(None, "0" * 64, entries, Ledger(), 0))
+    entries = dict.fromkeys(layout.blocks, BlockEntry(revision=0, contributor_count=0, chunks=()))
+    open_round = OpenRound(layout, VersionRecord.build(None, "0" * 64, entries, Ledger(), 0))
     for index, site in enumerate(sites.split()):
         region, frozen_name = site.partition("-")[0], (frozen_tensors or {}).get(site)
+        blocks = (blocks_by_site or {}).get(site, ["trunk"])
         update = AcceptedUpdate(
             site=site,
             update_id="0" * 32,
             base_version=0,
-            example_counts={"trunk": 10},
+            example_counts=dict.fromkeys(blocks, 10),
             weight_factor=1,
-            norms={"trunk": 1},
+            norms=dict.fromkeys(blocks, 1),
             metrics={},
             unchanged_mask=f"{1 << list(HEADERS).index(frozen_name):x}" if frozen_name else "",
         )
@@ -99,6 +101,17 @@ def test_deferral_leaves_no_other_tensor_below_k():
     sealed = seal_updates("eu-0! eu-1! asia-0 asia-1 us-0! us-1! us-2", frozen_tensors)
 
     assert select_deferred_sites(sealed, REGIONS) == {"us-0!", "us-1!"}
+
+
+@pytest.mark.parametrize("conflicting_sites", ["asia-0! us-0!", "us-0! asia-0!"])
+def test_deferral_leaves_no_other_block_below_k(conflicting_sites):
+    layout = Layout(build_schema(parse_config(TWO_BLOCK_CONFIG), HEADERS))
+    blocks_by_site = {"us-0!": ["trunk", "head"], "us-1": ["head"], "us-2": ["head"]}
+    sites = f"eu-0 eu-1 eu-2 us-1 us-2 {conflicting_sites}"
+
+    sealed = seal_updates(sites, layout=layout, blocks_by_site=blocks_by_site)
+
+    assert select_deferred_sites(sealed, REGIONS) == {"asia-0!"}
 
 
 def test_no_update_is_deferred_until_it_is_stale():

@@ -4,7 +4,7 @@ A site's `allowed_regions` binds its group's sum of each tensor that it has chan
 of that group have changed the tensor. A set of tensors is a mask, like `unchanged_mask`.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Mapping, Sequence
 
 from blockfed.model.layout import Chunk
@@ -58,10 +58,11 @@ def _resolve_conflict(
 ) -> dict[str, Acceptance] | None:
     """Return the best subset of `members` with which `chunk` advances, if the others can wait.
 
-    The newest bases wait, so that no update waits again and again. Then the fewest updates do, and
-    then the last ones.
+    The most blocks keep their K contributors, because a held block loses its sites' training. Then
+    the newest bases wait, so that sites take turns. Then the fewest updates do, then the last ones.
     """
     open_round, chunk_mask, options = sealed.round, _build_chunk_masks(sealed)[chunk.index], []
+    section = chunk.block, chunk.is_parameter_of([chunk.block])
     for region in regions:
         remaining = dict(members)
         while sites := [
@@ -71,18 +72,31 @@ def _resolve_conflict(
         ]:
             for site in sites:
                 del remaining[site]
-        contributor_count = sum(
-            chunk.block in member.update.example_counts
-            and not chunk.is_parameter_of(member.update.buffer_only_blocks)
-            for member in remaining.values()
-        )
+        sections = _list_sections_with_quorum(sealed, remaining)
         base_number = min(m.update.base_version for s, m in members.items() if s not in remaining)
-        if contributor_count >= _get_min_count(sealed, chunk.block) and open_round.can_wait(
-            base_number, sealed.settings
-        ):
-            rank = base_number, len(remaining), [site in remaining for site in members]
+        if section in sections and open_round.can_wait(base_number, sealed.settings):
+            rank = len(sections), base_number, len(remaining), [s in remaining for s in members]
             options.append((rank, remaining))
     return max(options, key=lambda option: option[0])[1] if options else None
+
+
+def _list_sections_with_quorum(sealed: RoundSnapshot, members: Members) -> list[tuple[str, bool]]:
+    """Return the advancing (block, is_parameter) pairs to which K of `members` contribute."""
+    counts = Counter(
+        (block, is_parameter)
+        for member in members.values()
+        for block in member.update.example_counts
+        for is_parameter in {False, block not in member.update.buffer_only_blocks}
+    )
+    return [
+        (block, is_parameter)
+        for is_parameter, blocks in (
+            (False, sealed.buffer_weights),
+            (True, sealed.parameter_weights),
+        )
+        for block in blocks
+        if counts[block, is_parameter] >= _get_min_count(sealed, block)
+    ]
 
 
 def _find_exposed_tensors(sealed: RoundSnapshot, members: Members) -> dict[str, int]:
