@@ -23,9 +23,28 @@ the best if it is better at the common sites. A site that the best version lacks
 | Only delay the plateau | The version from which it counts would leave the comparison, and the study would never end |
 | Impute each absent value from the site's offset | The best version would rarely have the best mean shown |
 
-**Still open.** Other metrics are compared by their means, so an absent site with up to 25% of the examples can decide. Each site's value of 120 metrics would
+**What failed.** An independent test of that fix, by a model, found three wrong results:
+
+| Trigger | Result | Our wrong guess |
+|---|---|---|
+| A site with 53% of the examples leaves | Every later version had "few sites", so `--best` gave an old one, which 0.4.0 did not | Every absence is short |
+| Such a site joins, with a lower accuracy | An improving study ended | The common sites need half of the examples of both versions |
+| The weakest site skips a version after the peak | That version was the best | Only a later version can be better than the largest mean |
+
+`find_optimum` now makes one pass in ascending order, and the largest mean has no special role. A later version must be better at the common sites, and with each absent
+site's last earlier value, in either version. The common sites need half of the sites of the smaller version; otherwise the means decide. Three consecutive versions with few examples are
+a lasting absence, and remain candidates. Without values by site, only the latest such versions remain, compared by their means as in 0.4.0.
+
+These comparisons are not transitive. So `--best`, retention and the plateau all compare the same versions, deleted ones included, and `--best` repeats the pass over the retained ones only if the winner is deleted.
+A random test of that agreement failed at first: the optimum that included versions with few sites was another comparable version, and took the only slot.
+
+We rejected, by reasoning, a single score with each absent site's last value. It prefers a version that is worse at every common site if the absent site has improved since.
+The price of the chosen rule is the converse: a gain only at a site that skipped the best version does not replace that version.
+
+**Still open.** Other metrics are compared by their means, so an absent site with up to 25% of the examples can decide, as can a larger one that has left. Each site's value of 120 metrics would
 be 3.8 million values in each comparison at 400 sites.
 
-**Cost.** One value per site and compared version, in the leader's memory and in `version compare`'s reply.
+**Cost.** One value per site and compared version, in the leader's memory and in `version compare`'s reply. With 400 sites, 49 versions and 95% attendance,
+a selection for retention takes 0.10-0.14 s of CPU time, against 0.04-0.05 s with the first fix (three runs each, on a loaded machine).
 
 **Test.** `test_absent_site_does_not_end_an_improving_study`, and `tests/model/test_best_versions.py`.

@@ -124,11 +124,10 @@ class EvaluationProgram:
         squares = sum(count * count for count in counts)
         rows = {n: row for n, row in rows.items() if 4 * row[0] * sum(counts) >= 3 * squares}
         product = math.prod(row[1] for row in rows.values())
-        numbers = [
-            n
-            for n, row in rows.items()
-            if Fraction(4 * row[1], 3) ** len(rows) >= product and n in state.retained_versions
-        ]
+        numbers = [n for n, row in rows.items() if Fraction(4 * row[1], 3) ** len(rows) >= product]
+        if len(later_numbers := [n for n in rows if n > max(numbers)]) >= 3:  # a site has left
+            numbers += later_numbers
+        numbers = [n for n in numbers if n in state.retained_versions]
         return max(numbers, key=lambda n: (rows[n][2], -n), default=None)
 
     def _record_failure(self, message):

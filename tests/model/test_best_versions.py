@@ -1,4 +1,5 @@
 import json
+import random
 
 import pytest
 
@@ -165,18 +166,76 @@ def test_stopping_metric_that_release_040_stored_without_direction_decodes(name)
         pytest.param([[80, 80, 80, 40], [83, 83, 83], [82, 82, 82, 44]], 1, id="worse"),
         pytest.param([[70, 70, 70, 70], [80, 80, 80], [81, 81, 81, 10]], 1, id="failure"),
         pytest.param([[80, 80, 80], [81, 81, 81, 40], [81, 81, 81, 40]], 1, id="new_site"),
+        pytest.param([[88, 88, 88, 53], [90, 90, 90, 55], [86, 86, 86]], 1, id="earlier_peak"),
+        pytest.param([[60, 60, 60, 80], [70, 70, 70], [69, 69, 69, 94]], 1, id="absent_at_peak"),
+        pytest.param([[70, 70, 70, 70], [71, 71, 71, 10], [72, 72, 72]], 0, id="left_at_failure"),
     ],
 )
 def test_stopping_metric_is_compared_at_the_same_sites(values_by_version, expected):
+    check_best_version(summarize_values(values_by_version, [9] * 4), expected)
+
+
+def summarize_values(values_by_version, example_counts, stopping_metric="acc"):
+    """Each version has a value for each site, or None if that site is absent."""
     summaries = {}
     for number, values in enumerate(values_by_version):
         reports = [
             EvaluationReport(
-                site=str(i), version_number=number, example_count=9, metrics={"acc": x}
+                site=str(i),
+                version_number=number,
+                example_count=example_counts[i],
+                metrics={"acc": x},
             )
             for i, x in enumerate(values)
+            if x is not None
         ]
-        summaries[number] = summarize_reports(reports, 200, stopping_metric="acc")
+        summaries[number] = summarize_reports(reports, 200, stopping_metric=stopping_metric)
+    return summaries
 
+
+def check_best_version(summaries, expected):
     assert EvaluationTable(summaries, frozenset(summaries)).find_best_version("acc") == expected
     assert expected in select_retained_versions(summaries, summaries, (), 100, 1)
+
+
+@pytest.mark.parametrize("stopping_metric", ["acc", None])
+def test_improving_version_is_the_best_after_a_large_site_leaves(stopping_metric):
+    values = [[60 + 3 * n] * (5 if n <= 2 else 4) for n in range(7)]
+
+    check_best_version(summarize_values(values, [200] * 4 + [900], stopping_metric), 6)
+
+
+@pytest.mark.parametrize("peak_number", [5, 11, 30])
+@pytest.mark.parametrize("version_count", [12, 31])
+def test_best_version_follows_the_sites_after_a_large_site_joins(peak_number, version_count):
+    values = [80 - abs(n - peak_number) / 2 for n in range(version_count)]
+    values = [[x] * 4 + [x - 15] * (n >= 8) for n, x in enumerate(values)]
+
+    expected = min(peak_number, version_count - 1)
+    check_best_version(summarize_values(values, [200] * 4 + [900]), expected)
+
+
+def test_versions_with_few_common_sites_are_compared_by_their_means():
+    values = [[60, 60, 60, 90, None, None, None], [None, None, None, 89, 80, 80, 80]]
+
+    check_best_version(summarize_values(values, [9] * 7), 1)
+
+
+def test_retention_keeps_what_best_selects_under_random_attendance():
+    """Comparisons at the common sites are not transitive, so a subset can have another optimum."""
+    generator, sites = random.Random(0), range(6)
+    stopping = StoppingConfig(metric="acc", max_rounds_without_improvement=50)
+    for _ in range(200):
+        values = [
+            [
+                generator.uniform(50, 90) if i < 2 or generator.random() < 0.7 else None
+                for i in sites
+            ]
+            for _ in range(10)
+        ]
+        summaries = summarize_values(values, [generator.choice([100, 900]) for _ in sites])
+        expected = EvaluationTable(summaries, frozenset(summaries)).find_best_version("acc")
+
+        retained = select_retained_versions(summaries, summaries, (), 9, 1, stopping)
+
+        assert EvaluationTable(summaries, frozenset(retained)).find_best_version("acc") == expected

@@ -4,11 +4,12 @@ Versions that still accept evaluations have `best_versions` slots of their own, 
 were best with a revoked site's reports.
 """
 
+import functools
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Callable, Collection, Container, Iterable, Mapping
-from itertools import takewhile
+from itertools import groupby, takewhile
 from typing import Literal, NamedTuple
 
 from blockfed.errors import ConfigurationError
@@ -18,12 +19,14 @@ from blockfed.model.metric_names import is_loss_metric, list_directions
 from blockfed.model.schema import format_names
 
 MIN_COVERAGE = 0.75  # of a metric's typical site count, and of its typical example count
-MIN_COMMON_COVERAGE = 0.5  # of each version's examples, for a comparison at the common sites
+MIN_COMMON_COVERAGE = 0.5  # of the smaller site count, for a comparison at the common sites
+MIN_LASTING_ABSENCE = 3  # consecutive evaluated versions with few examples
 MIN_RELATIVE_REGRESSION = 0.01
 NO_STOPPING = StoppingConfig.model_construct()
 
 Direction = Literal["max", "min"]
 MetricSeries = dict[int, MetricSummary]  # by version, in ascending order
+Samples = dict[str, tuple[float, int]]  # the value and the weight, by site
 
 
 class Regression(NamedTuple):
@@ -72,52 +75,77 @@ def select_comparable(series: MetricSeries) -> MetricSeries:
     The typical site count is a mean over reports, so that neither one version with every site nor
     many versions with one site determine it. The typical example count is a geometric mean, so that
     a very large site that evaluated one version does not determine it. At least one remains.
+
+    Versions that lack examples for a lasting absence remain if they are the latest ones, because a
+    site has left, or if `samples` allow a comparison at the same sites.
     """
     counts = [summary.site_count for summary in series.values()]
     min_count = MIN_COVERAGE * sum(count**2 for count in counts) / max(sum(counts), 1)
-    series = {n: summary for n, summary in series.items() if summary.site_count >= min_count}
-    example_counts = {n: max(summary.example_count, 1) for n, summary in series.items()}
+    example_counts = {
+        n: max(summary.example_count, 1)
+        for n, summary in sorted(series.items())
+        if summary.site_count >= min_count
+    }
     min_count = MIN_COVERAGE * statistics.geometric_mean(example_counts.values() or [1])
-    return {n: summary for n, summary in series.items() if example_counts[n] >= min_count}
-
-
-def find_optimum(series: MetricSeries, sign: int) -> int:
-    """Return the version with the largest `sign * mean`; of equal ones, the earliest.
-
-    An absent site shifts a mean. So if the summaries have `samples`, a later version that is better
-    at the same sites replaces that version.
-    """
-    best_number = _sort_by_mean(series, sign)[0]
-    last_samples: dict[str, tuple[float, int]] = {}  # of each site, up to `best_number`
-    seen_samples: dict[str, tuple[float, int]] = {}
-    for number, summary in sorted(series.items()):
-        seen_samples |= summary.samples
-        if number == best_number or (
-            number > best_number
-            and _is_better_at_same_sites(summary, series[best_number], last_samples, sign)
+    comparable: MetricSeries = {}
+    for has_examples, group in groupby(example_counts, lambda n: example_counts[n] >= min_count):
+        *_, last_number = numbers = list(group)
+        if has_examples or (
+            len(numbers) >= MIN_LASTING_ABSENCE
+            and (last_number == max(example_counts) or series[last_number].samples)
         ):
-            best_number, last_samples = number, dict(seen_samples)
-    return best_number
+            comparable |= {n: series[n] for n in numbers}
+    return comparable
 
 
-def _is_better_at_same_sites(
-    new: MetricSummary, old: MetricSummary, last_samples: Mapping[str, tuple[float, int]], sign: int
-) -> bool:
-    """A site that `old` lacks can object with its last earlier value, as after a real failure."""
-    if new.samples.keys() == old.samples.keys():
-        return sign * new.mean > sign * old.mean
-    common_sites = new.samples.keys() & old.samples.keys()
-    for summary in (new, old):
-        count = sum(summary.samples[site][1] for site in common_sites)
-        if count < MIN_COMMON_COVERAGE * summary.example_count:
-            return False
+def find_optimum(series: MetricSeries, sign: int, candidates: Container[int] | None = None) -> int:
+    """Return the best version, or if that is not among `candidates`, the best of those.
 
-    def compute_gain(sites: Iterable[str]) -> float:
-        pairs = [(new.samples[site], last_samples[site][0]) for site in sites]
-        new_mean = MetricSummary().add_values(sample for sample, _ in pairs).mean
-        return sign * (new_mean - MetricSummary().add_values((x, s[1]) for s, x in pairs).mean)
+    In ascending order, a version replaces the best so far if its `sign * mean` is larger. An absent
+    site shifts a mean, so with `samples` it must instead be better at the sites that evaluated
+    both, and also if each absent site counts with its last earlier value, as after a real failure.
+    """
+    best_number = min(series)
+    best_samples: Samples = {}  # the last of each site, up to `best_number`
+    last_samples: Samples = {}  # likewise, up to `number`
+    for number, summary in sorted(series.items()):
+        last_samples = last_samples | summary.samples
+        best = series[best_number]
+        if number == best_number or (
+            _compare_summaries(summary, best, sign) > 0
+            and not (
+                _needs_site_comparison(summary, best)
+                and sign * _compute_difference(last_samples, best_samples) <= 0
+            )
+        ):
+            best_number, best_samples = number, last_samples
+    if candidates is None or best_number in candidates:
+        return best_number
+    return find_optimum({n: summary for n, summary in series.items() if n in candidates}, sign)
 
-    return compute_gain(common_sites) > 0 and compute_gain(new.samples.keys() & last_samples) > 0
+
+def _compare_summaries(new: MetricSummary, old: MetricSummary, sign: int) -> float:
+    """Return a positive number if `new` is better, and a negative one if `old` is."""
+    if _needs_site_comparison(new, old):
+        return sign * _compute_difference(new.samples, old.samples)
+    return sign * (new.mean - old.mean)
+
+
+def _needs_site_comparison(new: MetricSummary, old: MetricSummary) -> bool:
+    """Return whether the sites differ, and enough are common to tell more than the means."""
+    min_count = MIN_COMMON_COVERAGE * min(new.site_count, old.site_count)
+    new_sites, old_sites = new.samples.keys(), old.samples.keys()
+    return new_sites != old_sites and len(new_sites & old_sites) >= min_count
+
+
+def _compute_difference(new: Samples, old: Samples) -> float:
+    """Return a multiple of the mean difference at the common sites, with the weights of `new`."""
+    divisor = 2 * sum(weight for _, weight in new.values())  # with the halves, against an overflow
+    return math.fsum(
+        (value / 2 - old[site][0] / 2) * (weight / divisor)
+        for site, (value, weight) in new.items()
+        if site in old
+    )
 
 
 def resolve_sign(
@@ -165,7 +193,7 @@ def select_retained_versions(
         """A later report can lower a provisional mean, so only a final one displaces another."""
         numbers: list[int] = []
         better: list[MetricSummary] = []
-        for number in _sort_by_mean(series, sign):
+        for number in _sort_best_first(series, sign):
             if number in final_numbers:
                 better.append(series[number])
             elif number not in recent_numbers and _has_more_data(series[number], better):
@@ -205,17 +233,22 @@ def select_best_versions(
     for name, all_series in group_by_metric(summaries).items():
         if not (series := {n: s for n, s in all_series.items() if n in candidate_numbers}):
             continue
-        comparable = {n: s for n, s in select_comparable(all_series).items() if n in series}
+        comparable = select_comparable(all_series)
         site_count = max(summary.site_count for summary in series.values())
         signs, is_loss = list_directions(name), is_loss_metric(name)
         if name == stopping.metric:
             signs, is_loss = (resolve_sign(name, None, stopping),), False
         for sign in signs:
-            entries = [(0, find_optimum(s, sign)) for s in (comparable, series) if s]
+            entries = [
+                (0, find_optimum(compared, sign, series))
+                for compared in (comparable, series)
+                if compared.keys() & series.keys()
+            ]
+            primary_number = entries[0][1] if name == stopping.metric else None
             entries += enumerate([] if is_loss else list_alternatives(series, sign), start=1)
             ranks += [
                 _Rank(
-                    is_secondary=name != stopping.metric or index > 0 or number not in comparable,
+                    is_secondary=number != primary_number or index > 0 or number not in comparable,
                     alternative_index=index,
                     is_discontinued=name not in current_metric_names,
                     has_few_sites=number not in comparable,
@@ -233,7 +266,7 @@ def select_best_versions(
 def _list_pareto_front(series: MetricSeries, sign: int) -> list[int]:
     """Return the versions that are optimal for some minimum coverage, the largest first."""
     numbers: list[int] = []
-    for number in _sort_by_mean(series, sign):
+    for number in _sort_best_first(series, sign):
         if _has_more_data(series[number], (series[n] for n in numbers)):
             numbers.append(number)
     return numbers[::-1]
@@ -247,9 +280,14 @@ def _has_more_data(summary: MetricSummary, others: Iterable[MetricSummary]) -> b
     )
 
 
-def _sort_by_mean(series: MetricSeries, sign: int) -> list[int]:
-    """Sort by descending `sign * mean`, and equal means by ascending version."""
-    return sorted(series, key=lambda number: (-sign * series[number].mean, number))
+def _sort_best_first(series: MetricSeries, sign: int) -> list[int]:
+    """Sort by `_compare_summaries`, and equal versions in ascending order."""
+
+    def compare_versions(first: int, second: int) -> int:
+        gain = _compare_summaries(series[first], series[second], sign)
+        return (gain < 0) - (gain > 0) or first - second
+
+    return sorted(series, key=functools.cmp_to_key(compare_versions))
 
 
 def compute_regressions(

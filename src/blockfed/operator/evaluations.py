@@ -72,7 +72,7 @@ class EvaluationTable:
         with contextlib.suppress(ConfigurationError):
             sign = resolve_sign(metric_name, direction, self.stopping)
             if candidates := self._select_retained(comparable):
-                best_number = find_optimum(candidates, sign)
+                best_number = find_optimum(comparable, sign, candidates)
                 best_score = sign * series[best_number].mean
                 higher_numbers = {n for n, s in candidates.items() if sign * s.mean > best_score}
         return [
@@ -98,7 +98,7 @@ class EvaluationTable:
                 f"no retained version has an evaluation of {metric_name!r} by enough sites, "
                 "apart from any that a rollback discarded"
             )
-        number, optimum = find_optimum(candidates, sign), find_optimum(series, sign)
+        number, optimum = find_optimum(series, sign, candidates), find_optimum(series, sign)
         if omissions := series[number].format_omissions():
             logger.warning("the %r of version %d has %s", metric_name, number, omissions)
         if optimum not in candidates and series[optimum].mean != series[number].mean:
