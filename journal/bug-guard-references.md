@@ -12,7 +12,7 @@ A site that was large only in a rare block held that block's first round. A refu
 
 | Reference | Now |
 |---|---|
-| Norms | The newest rounds with three sites lower the median, and raise it if all exceed its limit. |
+| Norms | The newest rounds with three sites lower the median. They raise it if they and half of the active sites, those of the last four rounds, exceed its limit. |
 | Counts, with steps | 9 times the larger of the others' total and the count that the steps explain. Refusals keep the former limit, or inflated steps would escape. |
 | Samples | Those of sites that are no longer enrolled are omitted at once. |
 | A first round's counts | One within 9 times the median of all the round's sites holds nothing. |
@@ -20,14 +20,27 @@ A site that was large only in a rare block held that block's first round. A refu
 | `norm_histories 20000 300` | Honest updates refused | Versions with a fault | Of a minority |
 |---|---|---|---|
 | Before | 1,078 | 480 | 81 |
-| **Now** | 1,077 | 537 | 80 |
+| **Now** | 1,072 | 524 | 80 |
+| With every site absent after one missed round | 1,077 | 537 | 80 |
 | With refused faults among the newest samples | 1,051 | 536 | 79 |
 | The newest samples alone | 930 | 663 | 91 |
 
 **What failed.** Raising the reference after any growth admitted a 1,000-fold fault. The first count rule ignored `max_count_ratio`, so `inf` did not turn it off,
 and it limited counts below 2,000, which the simulation reported. A refused fault among the newest samples restored the old median, so its repetition held the block.
 
-**Cost.** A lasting fault of all the newest sites looks like a restart, and passes after 1 round instead of 25. An honest site with over 90% of a block's examples, and no more
+A second independent test, by a model, found three regressions in the first version of this fix:
+
+| Regression | Cause | Now |
+|---|---|---|
+| Three small, fast sites got four large, slow ones refused for good. | The norm came from the newest sites, and the median step count from all. | The lower reference has the newest sites' steps and counts, and is not below a slower active site's own sample. |
+| A fault at three fast sites of ten was committed, or held every round of the others. | One missed round made the other seven absent. | The growth must include half of the active sites. |
+| A site with 78% of the examples was limited. | The others' total omitted the largest sample, also another site's. | It omits the site's own. |
+
+Requiring growth at all active sites refused a restart at three of six for four rounds. Counting a site's own sample at any age raised the held honest contributions
+of 40 histories from 56 to 66, above their bound, because a refused fault then excuses its repetition.
+
+**Cost.** A lasting fault of half of the active sites, if no other is among the newest, looks like a restart, and passes after 1 round instead of 25.
+A site that misses four rounds looks absent: a fault of all the others then passes, and a norm over 100 times theirs needs step counts. An honest site with over 90% of a block's examples, and no more
 steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.
 
 **Still open.** A true fault in a block's first round holds it once: no earlier sample exists, and the update is accepted and folded before the others arrive.

@@ -4,10 +4,20 @@ import json
 
 import pytest
 
+from blockfed.aggregation.norm_guard import ACTIVE_ROUND_COUNT
 from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.rules.guard_samples import SAMPLE_LIFETIME_ROUNDS
 from tests.coordinator.norm_histories import GuardedBlock, check_histories
-from tests.coordinator.test_guard import BLOCK, COUNT, HELD, NORM
+from tests.coordinator.test_guard import (
+    BLOCK,
+    COUNT,
+    HELD,
+    NORM,
+    create_sites,
+    create_update,
+    create_updates,
+    run_round,
+)
 
 
 def create_block(min_contributors=3):
@@ -59,6 +69,7 @@ def test_hold_expires_the_samples_of_absent_sites():
 
     assert block.commit_round([0.01, 0.01, 0.01, 10]) == {3: HELD}
     assert list_sampled_sites(block) == [0, 1, 2, 3]
+    assert block.commit_round([0.01, 0.01, 0.01, 10]) == {3: NORM}
 
 
 @pytest.mark.parametrize("has_staggered_return", [False, True])
@@ -92,9 +103,69 @@ def test_sudden_growth_of_one_site_is_accepted_once_the_absent_sites_have_expire
 
 @pytest.mark.parametrize("site_count", [3, 4, 10])
 def test_sudden_growth_of_all_active_sites_is_refused_for_one_round(site_count):
-    results = create_block().commit_rounds([1000] * site_count, 2)
+    block = create_block()
+    block.commit_rounds([1] * site_count, ACTIVE_ROUND_COUNT - 1)
+
+    results = block.commit_rounds([1000] * site_count, 2)
 
     assert results == [dict.fromkeys(range(site_count), NORM), {}]
+
+
+def test_sudden_growth_of_half_of_the_sites_is_refused_for_one_round():
+    assert create_block().commit_rounds([1000] * 5, 2) == [dict.fromkeys(range(5), NORM), {}]
+
+
+def test_sudden_growth_is_accepted_once_the_other_sites_are_inactive():
+    results = create_block().commit_rounds([1000] * 3, 5)
+
+    assert results == [dict.fromkeys(range(3), NORM)] * 4 + [{}]
+
+
+@pytest.mark.parametrize(
+    "period",
+    [2, 3, 4, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="they look absent"))],
+)
+def test_fault_of_three_fast_sites_stays_refused_beside_slow_sites(period):
+    rounds = [[1000] * 3 + [1] * 7 * (index % period == 0) for index in range(1, 3 * period)]
+    block = create_block()
+
+    for norms in rounds:
+        assert block.commit_round(norms) == dict.fromkeys(range(3), NORM)
+
+
+@pytest.mark.parametrize(
+    ("period", "has_steps", "fast_site_count"),
+    [
+        (2, True, 3),
+        (2, True, 4),
+        (12, True, 3),
+        (2, False, 3),
+        (4, False, 3),
+        pytest.param(6, False, 3, marks=pytest.mark.xfail(strict=True, reason="they look absent")),
+    ],
+)
+def test_slow_sites_with_large_norms_are_accepted(period, has_steps, fast_site_count):
+    """Without step counts, the example counts are equal too, so nothing explains the norms."""
+    updates = [
+        create_update(str(index), 16 * size, norm=size, step_count=size)
+        if has_steps
+        else create_update(str(index), norm=size)
+        for index, size in enumerate([5] * 3 + [1000] * 4)
+    ]
+    sites, ledger = create_sites(update.site for update in updates), None
+
+    for index in range(2 * period + 1):
+        reports = updates[:fast_site_count] if index % period else updates
+        results, ledger = run_round(reports, sites, ledger)
+        assert results == {}
+
+
+@pytest.mark.parametrize("site", ["site-0", "new"])
+def test_count_limit_includes_the_sample_of_another_large_site(site):
+    updates = [*create_updates(3, step_count=100), create_update("large", 26_000, step_count=100)]
+    _, ledger = run_round(updates)
+
+    assert run_round([create_update(site, 100_000, step_count=100)], parent=ledger)[0] == {}
 
 
 @pytest.mark.xfail(
@@ -108,7 +179,7 @@ def test_restart_of_a_schedule_gets_no_site_refused():
     strict=True, raises=AssertionError, reason="it looks like the restart of a schedule"
 )
 def test_lasting_fault_of_all_active_sites_stays_refused():
-    assert create_block().commit_rounds([1000] * 3, 2)[1] == dict.fromkeys(range(3), NORM)
+    assert create_block().commit_rounds([1000] * 3, 5)[-1] == dict.fromkeys(range(3), NORM)
 
 
 def test_errors_on_random_histories_are_within_their_bounds():

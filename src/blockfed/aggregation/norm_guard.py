@@ -6,6 +6,7 @@ from collections.abc import Collection, Mapping
 import numpy as np
 
 MIN_SAMPLE_COUNT = 3
+ACTIVE_ROUND_COUNT = 4  # a site is active if it has reported in that many rounds with reports
 ORDINARY_STEP_RATIO = 2
 ORDINARY_SIZE_RATIO = 5
 # With momentum 0.9, 100 steps go up to 910 times as far as one. With the default ratio, this
@@ -26,21 +27,34 @@ def compute_median(samples: Collection[float], min_sample_count: int) -> float |
     return float(np.partition(np.fromiter(samples, np.float64, len(samples)), index)[index])
 
 
-def correct_median_norm(
-    median: float, norms: Mapping[str, float], ages: Mapping[str, int], max_ratio: float
-) -> float:
-    """Return the reference for norms, which absent sites' samples must not keep from following.
+def select_newest_norms(
+    norms: Mapping[str, float], ages: Mapping[str, int], min_round_count: int = 1
+) -> dict[str, float]:
+    """Return the positive norms of the newest rounds that have `MIN_SAMPLE_COUNT` sites."""
+    norms = {site: norm for site, norm in norms.items() if norm > 0}
+    newest_ages = sorted(ages.get(site, 0) for site in norms)[:MIN_SAMPLE_COUNT]
+    max_age = max([min_round_count - 1, *newest_ages])
+    return {site: norm for site, norm in norms.items() if ages.get(site, 0) <= max_age}
 
-    The samples of the newest rounds with `MIN_SAMPLE_COUNT` sites lower `median` if all are below
-    it, and raise it only if all exceed its limit: any smaller growth would admit a fault.
+
+def raise_median_norm(
+    median: float,
+    newest_norms: Collection[float],
+    active_norms: Collection[float],
+    max_ratio: float,
+) -> float:
+    """Replace `median` if all `newest_norms` and at least half of `active_norms` exceed its limit.
+
+    Any smaller growth would admit a fault.
     """
-    samples = sorted((ages.get(site, 0), norm) for site, norm in norms.items() if norm > 0)
-    max_age = samples[:MIN_SAMPLE_COUNT][-1][0]
-    newest = [norm for age, norm in samples if age <= max_age]
-    if min(newest) > max_ratio * median:
-        return min(newest)
-    limit = max_ratio * sorted(newest)[(len(newest) - 1) // 2]  # a refused fault is a sample too
-    return min(median, max(norm for norm in newest if norm <= max(limit, min(newest))))
+    upper_median = sorted(active_norms)[len(active_norms) // 2]
+    return min(newest_norms) if min(upper_median, *newest_norms) > max_ratio * median else median
+
+
+def find_largest_ordinary_norm(norms: Collection[float], max_ratio: float) -> float:
+    """Return the largest norm within the limit of `norms`, which include refused faults."""
+    limit = max(1, max_ratio) * sorted(norms)[(len(norms) - 1) // 2]
+    return max(norm for norm in norms if norm <= limit)
 
 
 def compute_count_median(counts: Collection[float], max_ratio: float) -> float:
@@ -99,25 +113,26 @@ def find_implausible_group(
 class CountLimit:
     """An example count is clipped to the limit if it dwarfs both the median and the others' total.
 
-    Sites with the same step count have the same limit, so a larger count never gets less weight.
+    Without step counts, all sites have the same limit, so a larger count never gets less weight.
     """
 
     def __init__(self, counts: Collection[float], median: float, max_ratio: float) -> None:
         self.ordinary_limit = limit = max_ratio * max(median, MIN_MEDIAN_COUNT)
         # Clipped, so that two inflated counts do not raise each other's limit without bound.
-        self._other_total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
+        self._total = float(np.fromiter(counts, np.float64).clip(max=limit).sum())
+        self._other_total = self._total
         if max(counts) > limit:  # a single large site does not raise its own limit
             self._other_total -= limit
-        self._total_without_largest = sum(min(count, limit) for count in sorted(counts)[:-1])
         self._min_limit = max_ratio * MIN_MEDIAN_COUNT
         self._ratio = MAX_TOTAL_RATIO * max(1, max_ratio / DEFAULT_COUNT_RATIO)
 
-    def compute_limit(self, expected_count: float | None = None) -> float:
+    def compute_limit(self, expected_count: float | None = None, own_sample: float = 0) -> float:
         """Return the largest count that keeps its full weight.
 
         `expected_count` is the site's step count times the sites' median examples per step.
+        `own_sample` is the site's entry in `counts`.
         """
         if expected_count:
-            limit = self._ratio * max(self._total_without_largest, expected_count)
-            return max(limit, self._min_limit)
+            other_total = self._total - min(own_sample, self.ordinary_limit)
+            return max(self._ratio * max(other_total, expected_count), self._min_limit)
         return max(self.ordinary_limit, MAX_TOTAL_RATIO * self._other_total)
