@@ -12,6 +12,9 @@ The rest of the column decides between two values, or else the error names the l
 A last value that is the sum of its column is refused as a row of totals.
 
 **What did not suffice.** Lenient quoting alone lets a stray quote swallow the following rows silently, so a row of several lines is parsed again strictly.
+A second test, by a model, found that a blank last line of a single column counted as a patient, and that a patient followed by zeros could be taken for the total.
+Blank lines at the end are now ignored, and a total must be the last value, zeros included. It also found that a single column of `1.504` is refused.
+That stays: the file has no delimiter to decide it, and a guess misreads `245.200` 1,000-fold without a message.
 
 **Cost.** A column in which every fraction has three decimals is refused, unless the delimiter is a comma. Empty rows that a spreadsheet leaves below the data
 count as missing values; a warning gives their number.

@@ -9,9 +9,16 @@ weighed as 2,000 in the pooled mean. A float32 value of 0.7 fell below the edge 
 **Cause.** The site compared only the row count with that of its last report. The missing cell could be the complement of a small bin.
 
 **Fix.** The site stores, with each of a feature's last 32 summaries, the counts of its present values' hashes in 4,096 buckets. Their difference bounds the
-changed values from below, and under `min_cell_count` the earlier summary is sent again. New edges need identical values, and no small gap to an earlier edge.
+changed values from below, and under `min_cell_count` the earlier summary is sent again. New edges need identical values, and no small bin together with an earlier summary's edges.
 If a count is concealed, the moments are rounded to the power of two above the standard error. A large missing cell is no complement, and edges are compared in float32
 if every value is one.
+
+**What failed.** A second independent test, by a model, broke the first version in three ways:
+
+- Only gaps between an old and a new edge were checked, so removing the edge of a suppressed bin revealed it. Every bin of both sets of edges now counts.
+- Eleven rows without a value skipped that check. It now covers every summary of the same present values.
+- A summary of release 0.4.0 took the hashes of the next values, so a corrected unit was never sent. It is now replaced if its categories or moments prove 11 changes:
+  the old sum of squared deviations must cover the unchanged values, and the removed ones that balance them. Comparing the means would not do, since one value can move a mean any distance.
 
 **Not chosen.**
 
@@ -21,6 +28,7 @@ if every value is one.
 - Always rounding the moments: with a published count, they conceal nothing more.
 
 **Cost.** Up to about 45 KB for each stored summary. If two categories share a bucket, 1 pair in 4,096, moves between them are not seen, and the old summary stays.
-A summary of release 0.4.0 has no hashes, so it stays until 11 values change after the upgrade. Two summaries that differ by 11 values can still differ by 1 in a cell.
+A summary of release 0.4.0 has no hashes, so without that proof it stays until 11 values change after the upgrade. A histogram with a small bin keeps its edges until 11 values change.
+A column that is reported as a category and then as a number is not recognized; equal hashes would keep a mistaken `--category` for good. Two summaries that differ by 11 values can still differ by 1 in a cell.
 
 **Tests.** `tests/privacy/test_repeated_statistics.py`, and the last three of `tests/privacy/test_small_cells.py`.

@@ -22,6 +22,13 @@ def read_ages(tmp_path, text, encoding="utf-8"):
         ('age\r\n61\r\n""\r\n\r\n7\r\n', [61, None, None, 7]),
         ("Patients, 2026\n\nward;AGE \na;61,5\nb;NA\n", [61.5, None]),
         ("age\n61,5\n7\n", [61.5, 7]),
+        ('age\n61\n""\n\n\n', [61, None]),
+        ("age\n" + "1\n" * 12 + "12\n0\n", [1] * 12 + [12, 0]),
+        pytest.param(
+            "age\n1.504\n",
+            [1.504],
+            marks=pytest.mark.xfail(strict=True, reason="no delimiter shows the decimal separator"),
+        ),
         ("ward,age\na,7.412\n", [7.412]),
         ("ward\tage\na\t7.412\nb\t7.4\n", [7.412, 7.4]),
         ("ward;age\na;245.200\nb;1.245.200\n", [245_200, 1_245_200]),

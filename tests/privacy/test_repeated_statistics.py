@@ -1,8 +1,12 @@
 """Two reports of one feature do not reveal the few values in which they differ."""
 
+import json
+from collections import Counter
+
 import numpy as np
 import pytest
 
+from blockfed.protocol.statistics import FeatureSummary
 from blockfed.site.privacy.summary_history import HISTORY_FILE_NAME
 from blockfed.site.statistics import prepare_report
 from blockfed.storage.records import write_record
@@ -82,6 +86,73 @@ def test_new_edge_needs_no_or_enough_examples_to_each_earlier_edge(report_values
 
     assert report_values(VALUES, [61]) == last
     assert report_values([*VALUES[1:], 200], [40]) == last
+
+
+@pytest.mark.parametrize("edge_lists", [([60, 109], [60]), ([60], [60, 109]), ([11, 60], [60])])
+def test_removed_or_added_edge_reveals_no_suppressed_cell(report_values, edge_lists):
+    first, second = (report_values(VALUES, edges) for edges in edge_lists)
+
+    assert first == second
+
+
+def test_further_missing_values_permit_no_moved_edge(report_values):
+    report_values(VALUES, [60])
+
+    assert report_values([*VALUES, *[None] * 11], [61]) is None
+    assert report_values([*VALUES, *[None] * 11], [60]).cells["(missing)"] == 11
+
+
+@pytest.mark.xfail(strict=True, reason="a category and a number have different hashes")
+def test_column_as_a_category_and_as_a_number_reveals_no_cell(report_values):
+    values = [1] * 50 + [2] * 40 + [3] * 30 + [4]
+    first, second = report_values([*map(str, values)]), report_values(values, [3])
+
+    assert second is None or second.cells.get("3..") != first.cells["3"] + 1
+
+
+def write_legacy_history(directory, values):
+    if isinstance(values[0], str):
+        summary = {"cells": Counter(values)}
+    else:
+        moments = {"mean": np.mean(values), "standard_deviation": np.std(values)}
+        summary = {"cells": {"(present)": len(values)}, "moments": moments}
+    release = {"example_count": len(values), "policy_limits": [11, 1], "summary": summary}
+    (directory / "statistics.json").write_text(json.dumps({"features": {"x": release}}))
+    return FeatureSummary(**summary)
+
+
+@pytest.mark.parametrize(
+    ("old_values", "values"),
+    [
+        ([1000 * x for x in VALUES], VALUES),
+        (VALUES, [1000 * x for x in VALUES]),
+        ([1000 * 1.1**x for x in VALUES], [1.1**x for x in VALUES]),
+        (["M", "F"] * 50, ["male", "female"] * 50),
+    ],
+)
+def test_corrected_column_replaces_the_summary_of_release_040(
+    report_values, tmp_path, old_values, values
+):
+    old_summary = write_legacy_history(tmp_path, old_values)
+
+    assert report_values(values) not in (None, old_summary)
+    assert report_values([*old_values[1:], old_values[1]]) == old_summary
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_few_changes_of_any_size_keep_the_summary_of_release_040(
+    report_values, tmp_path, caplog, seed
+):
+    generator = np.random.default_rng(seed)
+    removed, added = (
+        (generator.normal(size=count) * 10 ** generator.uniform(-2, 6)).tolist()
+        for count in generator.integers(MIN_CELL_COUNT, size=2)
+    )
+    values = generator.normal(0.1, seed % 2, generator.integers(11, 200)).tolist()
+    old_summary = write_legacy_history(tmp_path, values + removed)
+
+    assert report_values(values + added) == old_summary
+    assert "from release 0.4.0" in caplog.text
 
 
 def test_feature_is_omitted_under_new_limits_after_a_small_change(report_values, tmp_path):

@@ -61,9 +61,11 @@ def _find_header(text: str, names: Sequence[str]) -> Table:
 
 
 def _list_rows(table: Table) -> list[Row]:
-    """A row of empty cells has missing values. A blank line is one only in a single column."""
-    rows, width = [], len(table.header)
-    for line_number, cells in table.rows:
+    """A row of empty cells has missing values, as has a blank line within a single column."""
+    rows, width, table_rows = [], len(table.header), list(table.rows)
+    while table_rows and not table_rows[-1][1]:
+        table_rows.pop()
+    for line_number, cells in table_rows:
         if width > 1 and (cells in ([], [""]) or cells == table.header):
             continue
         if width == 1 and any(cells[1:]):  # its header shows no delimiter
@@ -96,7 +98,8 @@ def _parse_numbers(name: str, column: Column, delimiter: str) -> list[float | No
             detail = f"{name!r} is not a number such as 1.5; for text, use --category"
             raise ConfigurationError(f"line {line_number}: {detail}")
         numbers.append(values.pop() if values else None)
-    *terms, last = [number for number in numbers if number] or [0]
+    *earlier_numbers, last = [number for number in numbers if number is not None] or [0]
+    terms = [number for number in earlier_numbers if number]
     if len(terms) >= MIN_TOTAL_TERM_COUNT and min(terms) > 0 and math.isclose(last, sum(terms)):
         line_number = max(n for (n, _), number in zip(column, numbers, strict=True) if number)
         raise ConfigurationError(f"line {line_number} has the total of {name!r}; delete that row")

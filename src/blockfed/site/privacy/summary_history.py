@@ -5,6 +5,7 @@ See journal/bug-repeated-statistics.md.
 
 import hashlib
 import logging
+from collections import Counter
 from collections.abc import Sequence
 from itertools import accumulate
 from pathlib import Path
@@ -79,24 +80,32 @@ def release_summary(
     """Return the summary that may be sent for a result of `convert_values`, and the new history."""
     minimum, edges = policy.get_min_cell_count(), convert_edges(name, values, edges)
     limits, fingerprint = (minimum, policy.round_counts_to), _compute_fingerprint(values)
-    releases = [  # the values of release 0.4.0 are unknown, so they may be these
+    releases = [  # release 0.4.0 stored no fingerprint
         x.replace(fingerprint=fingerprint.replace(digest=""))
-        if x.fingerprint is None and abs(len(values) - x.example_count) < minimum
+        if x.fingerprint is None and _may_summarize(x, values, minimum)
         else x
         for x in history.features.get(name, ())
     ]
+    related = releases.copy()
     similar = [x for x in releases if _is_similar(x, fingerprint, len(values), minimum)]
     reusable = [x for x in similar if x.policy_limits == limits]
     release = next((x for x in reusable if x.edges == edges), None)
     distinct_count = len(fingerprint.bucket_counts)  # another name may have the same quantity
     if not release and distinct_count >= max(MIN_IDENTIFYING_VALUE_COUNT, 4 * minimum):
-        others = (x for key, group in history.features.items() if key != name for x in group)
-        similar += [x for x in others if _is_similar(x, fingerprint, len(values), minimum)]
+        related += [x for key, group in history.features.items() if key != name for x in group]
+        similar = [x for x in related if _is_similar(x, fingerprint, len(values), minimum)]
+    # Further missing values change no bin, so this includes summaries with any example count.
+    other_edges = {x.edges for x in related if x.fingerprint == fingerprint} - {edges}
     cause = ""
-    if any((x.fingerprint, x.example_count) != (fingerprint, len(values)) for x in similar):
+    if any(x.fingerprint and not x.fingerprint.digest for x in similar):
+        cause = (
+            f"its summary from release 0.4.0 may differ by fewer than {minimum} values, so it "
+            f"stays until {minimum} more change"
+        )
+    elif any((x.fingerprint, x.example_count) != (fingerprint, len(values)) for x in similar):
         cause = f"fewer than {minimum} of its values differ from those of an earlier summary"
-    elif not release and any(_has_small_gap(values, x.edges, edges, minimum) for x in similar):
-        cause = f"fewer than {minimum} examples lie between a bin edge and an earlier summary's"
+    elif not release and any(_has_small_bin(values, x, edges, minimum) for x in other_edges):
+        cause = f"its bin edges and an earlier summary's give a bin of under {minimum} examples"
     elif len(values) < minimum:
         cause = f"it has fewer than {minimum} examples"
     if cause:
@@ -130,17 +139,36 @@ def _is_similar(
     )
 
 
-def _has_small_gap(
+def _may_summarize(release: _Release, values: NDArray[Any], minimum: int) -> bool:
+    """Return False only if `release.summary` proves that `minimum` or more values have changed."""
+    if abs(len(values) - release.example_count) >= minimum:
+        return False
+    if values.dtype == object:
+        cells, counts = release.summary.cells, Counter(values)
+        deficits = (max(0, cells[x] - counts[x]) for x in cells.keys() - {MISSING_CELL})
+        return sum(deficits) < minimum
+    if (moments := release.summary.moments) is None:
+        return True
+    # The unchanged values' squared deviations are part of the old sum. So are those of the removed
+    # values, which must cancel the unchanged values' deviations. Each term is a lower bound.
+    deviations, change_count = np.sort(values[np.isfinite(values)] - moments.mean), minimum - 1
+    kept_count = max(0, len(deviations) - change_count)
+    lowest, highest = deviations[:change_count], deviations[kept_count:]
+    total = deviations.sum()
+    imbalance = max(0, total - highest.clip(min=0).sum(), lowest.clip(max=0).sum() - total)
+    square_sum = np.sort(deviations**2)[:kept_count].sum() + imbalance**2 / max(1, change_count)
+    max_deviation = moments.standard_deviation + 1e-6 * abs(moments.mean)  # for float32's rounding
+    return bool(square_sum <= release.example_count * max_deviation**2)
+
+
+def _has_small_bin(
     values: NDArray[Any], old_edges: Sequence[float], new_edges: Sequence[float], minimum: int
 ) -> bool:
-    """Return whether the difference of two histograms of `values` has a small cell."""
+    """Return whether both sets of edges together give a small bin, which two histograms reveal."""
     if not (old_edges and new_edges):
         return False
-    edges = np.union1d(old_edges, new_edges)
-    counts_below = np.bincount(find_bins(values, edges), minlength=len(edges)).cumsum()
-    old_counts, new_counts = (counts_below[edges.searchsorted(x)] for x in (old_edges, new_edges))
-    gaps = np.abs(np.subtract.outer(old_counts, new_counts))
-    return bool(((gaps > 0) & (gaps < minimum)).any())
+    counts = np.bincount(find_bins(values, np.union1d(old_edges, new_edges)))
+    return bool(((counts > 0) & (counts < minimum)).any())
 
 
 def _compute_fingerprint(values: NDArray[Any]) -> _Fingerprint:
