@@ -1,6 +1,5 @@
 """Applies merge plans to the values of a site's uncounted training, on the rank with the client."""
 
-import contextlib
 import sys
 import time
 from collections.abc import Collection, Mapping
@@ -9,7 +8,7 @@ from torch import Tensor
 
 from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorKind
-from blockfed.site.privacy.egress_log import EgressLogError, read_log
+from blockfed.site.privacy.egress_log import find_records
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.site.submission.refused_updates import list_refused_updates
 from blockfed.torch.loops.limits import TrainingLimiter
@@ -163,12 +162,8 @@ class SiteProgress:
         base_number = self.info.status.last_counted_base
         if base_number is None or base_number < record.base.number:
             return False
-        with contextlib.suppress(EgressLogError):
-            for line in read_log(self.session.client.directory):
-                declaration = line.record and line.record.declaration
-                if declaration and declaration.base.number == base_number:
-                    return False
-        return True
+        records = find_records(self.session.client.directory, "declaration")
+        return not any(x.declaration and x.declaration.base.number == base_number for x in records)
 
     def _list_usable_blocks(self) -> set[str]:
         """Return the trainable blocks whose parameters are all saved, with the module's shapes."""
