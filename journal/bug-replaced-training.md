@@ -13,6 +13,15 @@
 | After `model extend`, a warning advised replacing trained private blocks with their initial values. | One digest covered all initial parameters. | The metadata has a checksum for each. An older file's digest is compared with the tensors that it has. |
 | A rank's death in a requested evaluation saved that version's private statistics. | The exit trusted the boundary before the load that renews it had returned. | The flag is cleared after that load. |
 
+**What failed in the record of steps outside a loop.** A second independent test, by a model, found three regressions.
+
+- The checksums were in a dictionary with weak keys. `swap_tensors` refuses a tensor with a weak reference, so `model.cpu()` failed under FSDP2 after any step.
+  The record is now an attribute of the parameter. A dictionary for each optimizer would vanish with it, often before the join. A swap drops the attribute,
+  and then only values that resemble the file's are kept.
+- The steps of `preview_update` counted as training. They are ignored like a loop's.
+- So did a checkpoint or a cast after undone steps. Joining now raises only if a step wrote the parameter last, by its version counter. After another write,
+  which may also be a clamp or early stopping, the values go to a conflict file. That costs two passes over an optimizer's parameter list in each step outside a loop.
+
 **What was rejected.** Raising for any write between steps refuses clipping, and master weights. A private parameter's `grad` is no
 evidence of training: `zero_grad` removes it, and a warm-up or a learning rate finder leaves one. A generator cannot tell `break` from an exception,
 so an exception inside `update_bn` after `submit` saves the partial statistics.

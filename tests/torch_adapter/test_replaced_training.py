@@ -13,7 +13,7 @@ from torch import nn
 from torch.testing import assert_close
 
 from blockfed.errors import ConfigurationError
-from blockfed.torch import join_continuously, join_federation
+from blockfed.torch import join_continuously, join_federation, preview_update
 from blockfed.torch.boundaries import private_history
 from blockfed.torch.boundaries.private_history import PrivateHistory
 from blockfed.torch.boundaries.storage import PrivateStore, save_tensors
@@ -131,6 +131,40 @@ def test_private_training_before_the_first_loop_is_not_replaced(federation, is_u
     assert load_file(directory / "private.safetensors")["local"].sum() == 1
 
 
+@pytest.mark.parametrize("edit", ["preview", "checkpoint", "cast"])
+def test_private_block_is_restored_if_no_outside_step_wrote_it_last(federation, edit):
+    directory = federation.enroll_site()
+    with join_continuously(model := StepModel(), directory, step_model.COUNTS) as site:
+        train_steps(site, model, [0])
+    model = StepModel()
+    if edit == "preview":
+        preview_update(model, directory, lambda: train_step(model, 1), step_model.COUNTS)
+    elif edit == "checkpoint":
+        train_step(model, 1)
+        model.load_state_dict(model.state_dict() | {"local": -model.local.detach()})
+    else:
+        train_step(model, 1)
+        model.bfloat16()
+    replaced = model.local.detach().clone()
+
+    with join_continuously(model, directory, step_model.COUNTS):
+        assert model.local[:2].tolist() == [1, 0]
+
+    if edit != "preview":
+        (path,) = directory.glob("private.conflict-*")
+        assert torch.equal(load_file(path)["local"], replaced)
+
+
+def test_parameter_can_be_swapped_after_a_step_outside_a_loop():
+    """`Module.to` swaps each parameter of FSDP2."""
+    train_step(model := StepModel(), 0)
+    model.zero_grad()
+
+    torch.utils.swap_tensors(model.local, nn.Parameter(torch.ones(2)))
+
+    assert model.local.tolist() == [1, 1]
+
+
 def test_checkpoint_after_an_edit_and_finish_step_is_newer(federation):
     model, directory = StepModel(), federation.enroll_site()
     with enter_round(model, directory) as training_round:
@@ -198,6 +232,17 @@ def test_restored_progress_does_not_count_again(federation, tmp_path, caplog):
 
     assert read_next_job(tmp_path / "backup")[0] == [1, 0.5, 0]
     assert "as after a restore" in caplog.text
+
+
+def test_saved_steps_survive_a_broken_chain_of_the_egress_log(federation):
+    model, directory = StepModel(), federation.enroll_site()
+    with join_continuously(model, directory, step_model.COUNTS, steps_per_round=1) as site:
+        train_steps(site, model, [0, 1])  # the second step is saved
+    federation.commit_updates()
+    path = directory / "egress.jsonl"
+    path.write_text("damaged\n" + path.read_text())
+
+    assert read_next_job(directory)[0] == [1, 0.5, 0]
 
 
 def test_interrupt_before_the_request_check_keeps_the_merged_progress(federation):

@@ -1,64 +1,92 @@
-"""Knows which parameters this process has trained outside a loop, which a load must not replace."""
+"""Knows which parameters this process has trained outside a loop, which a load must not lose."""
 
 import contextlib
+import uuid
 from collections.abc import Iterator, Mapping
-from typing import Any
-from weakref import WeakSet
 
 from torch import Tensor, nn
 from torch.optim import Optimizer
-from torch.utils.weak import WeakTensorKeyDictionary
 
 from blockfed.torch.declarations.arguments import is_readable
-from blockfed.torch.optim.steps import is_capturing_graph, list_parameters, observe_step_starts
+from blockfed.torch.optim.steps import (
+    is_capturing_graph,
+    list_parameters,
+    observe_step_starts,
+    observe_steps,
+)
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.tensors.arrays import compute_checksum, get_local_values
+
+# `torch.utils.swap_tensors` refuses a tensor with a weak reference, so a parameter has its record
+# as an attribute. That is a dictionary of integers, which any process can unpickle.
+RECORD_ATTRIBUTE = "_blockfed_outside_steps"
 
 
 class OutsideSteps:
     """It reads each parameter once, before its first step outside a loop."""
 
     def __init__(self) -> None:
-        self._start_checksums: Any = WeakTensorKeyDictionary()
-        self._optimizers: WeakSet[Optimizer] = WeakSet()  # whose parameters have one
+        self._process_id = uuid.uuid4().int >> 65
         self._loop_count = 0
         observe_step_starts(self)
+        observe_steps(self)
 
-    def list_trained_names(self, tensors: Mapping[str, Tensor]) -> set[str]:
-        """Steps that were undone, as by a learning rate finder, are no training."""
+    def find_trained_tensors(self, tensors: Mapping[str, Tensor]) -> dict[str, bool]:
+        """Return, for each that differs from before its first step, whether a step wrote it last.
+
+        After another write or a cast, it may have trained values or those of any checkpoint.
+        """
         parameters = {name: get_trained_tensor(tensor) for name, tensor in tensors.items()}
         return {
-            name
-            for name, parameter in parameters.items()
-            if parameter in self._start_checksums
-            if int(self._start_checksums[parameter]) != int(_compute_checksum(parameter))
+            name: (record["version"], record["itemsize"]) == (x._version, x.itemsize)
+            for name, x in parameters.items()
+            if (record := self._get_record(x)) and record["checksum"] != _compute_checksum(x)
         }
 
     @contextlib.contextmanager
     def ignore_steps(self, model: nn.Module) -> Iterator[None]:
-        """The body is a loop, which saves or replaces what `model` has trained so far."""
+        """The body is a loop or a dry run, which saves or replaces what `model` has trained."""
         self._loop_count += 1
         try:
             yield
         finally:
             self._loop_count -= 1
-            self._optimizers = WeakSet()
             for parameter in model.parameters():
-                self._start_checksums.pop(parameter, None)
+                vars(parameter).pop(RECORD_ATTRIBUTE, None)
 
     def record_step_start(self, optimizer: Optimizer) -> None:
-        if self._loop_count or optimizer in self._optimizers or is_capturing_graph():
+        if self._loop_count or is_capturing_graph():
             return
-        self._optimizers.add(optimizer)
         for parameter in list_parameters(optimizer):
-            is_new = isinstance(parameter, nn.Parameter) and parameter not in self._start_checksums
-            has_values = is_new and not nn.parameter.is_lazy(parameter)
-            if has_values and is_readable(get_local_values(parameter)):
-                self._start_checksums[parameter] = _compute_checksum(parameter)
+            if not self._get_record(parameter) and _has_trainable_values(parameter):
+                vars(parameter)[RECORD_ATTRIBUTE] = {
+                    "process_id": self._process_id,
+                    "checksum": _compute_checksum(parameter),
+                    "itemsize": parameter.itemsize,
+                    "version": parameter._version,
+                }
+
+    def record_step(self, optimizer: Optimizer) -> None:
+        for parameter in () if self._loop_count else list_parameters(optimizer):
+            if record := self._get_record(parameter):
+                record["version"] = parameter._version
+
+    def _get_record(self, parameter: Tensor) -> dict[str, int] | None:
+        record = vars(parameter).get(RECORD_ATTRIBUTE)
+        return record if record and record["process_id"] == self._process_id else None
 
 
-def _compute_checksum(parameter: Tensor) -> Tensor:
-    return compute_checksum(get_local_values(parameter))
+def _has_trainable_values(parameter: Tensor) -> bool:
+    if not isinstance(parameter, nn.Parameter) or nn.parameter.is_lazy(parameter):
+        return False
+    is_trainable = parameter.requires_grad or parameter.grad is not None
+    return (
+        is_trainable and is_readable(get_local_values(parameter)) and not parameter.is_inference()
+    )
+
+
+def _compute_checksum(parameter: Tensor) -> int:
+    return int(compute_checksum(get_local_values(parameter)))
 
 
 outside_steps = OutsideSteps()

@@ -6,7 +6,7 @@ import json
 import logging
 import shutil
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
@@ -74,12 +74,13 @@ class PrivateStore:
                 shutil.rmtree(abandoned, ignore_errors=True)  # NFS keeps a file that is open
 
     def restore_tensors(
-        self, tensors: Tensors, are_newer: bool = False, trained_names: Collection[str] = ()
+        self, tensors: Tensors, are_newer: bool = False, trained: Mapping[str, bool] | None = None
     ) -> None:
         """Copy the saved values into `tensors`. A tensor that was never saved keeps its value.
 
-        If `tensors` are newer than the file, they stay, and the next save writes them. It raises
-        instead of replacing one of `trained_names`.
+        If `tensors` are newer than the file, they stay, and the next save writes them. `trained` is
+        from `find_trained_tensors`: it raises instead of replacing one that a step wrote last, and
+        keeps the others in a conflict file.
         """
         with self._lock_file():
             saved, metadata = self._read_tensors(), self._read_metadata()
@@ -91,7 +92,7 @@ class PrivateStore:
             is_converted &= MODE_KEY in metadata
             with self._enter_mode(tensors, metadata[MODE_KEY]) if is_converted else nullcontext():
                 if not is_initial:
-                    self._preserve_checkpoint(tensors, saved, trained_names, is_converted)
+                    self._preserve_checkpoint(tensors, saved, trained or {}, is_converted)
                 self._load_tensors(saved, tensors)
 
     def save_tensors(self, tensors: Tensors, is_submitted: bool = True) -> None:
@@ -246,7 +247,7 @@ class PrivateStore:
         return path
 
     def _preserve_checkpoint(
-        self, tensors: Tensors, saved: Tensors, trained_names: Collection[str], is_converted: bool
+        self, tensors: Tensors, saved: Tensors, trained: Mapping[str, bool], is_converted: bool
     ) -> None:
         """Values that resemble the file's are no new initialization, and may be further trained."""
         parameters = _select_parameters(tensors)
@@ -257,7 +258,7 @@ class PrivateStore:
         }
         is_same = _is_conversion if is_converted else _is_equal
         changed_names = {name for name, pair in pairs.items() if not is_same(*pair)}
-        if names := changed_names.intersection(trained_names):
+        if names := set(filter(trained.get, changed_names)):
             raise ConfigurationError(
                 f"this process has trained the private tensors {format_names(names)} outside a "
                 f"loop, and {self.path} would replace them; move that file away to keep the "
@@ -267,7 +268,8 @@ class PrivateStore:
         path = self.path.with_stem(f"{self.path.stem}.conflict-{digest}")
         if not changed_names or path.exists():
             return
-        if _compute_correlation(list(pairs.values())) >= MIN_CHECKPOINT_CORRELATION:
+        is_trained = not changed_names.isdisjoint(trained)
+        if is_trained or _compute_correlation(list(pairs.values())) >= MIN_CHECKPOINT_CORRELATION:
             save_tensors(path, tensors, self._build_metadata())
             logger.warning(
                 "%s replaces the module's private blocks, which come from a checkpoint or from "

@@ -380,8 +380,8 @@ class SiteSession:
                 "the module's newer values are kept" if are_newer else "so does the module",
             )
         # With differential privacy, steps outside the loop lack the noise.
-        trained_names = set() if self.privacy else outside_steps.list_trained_names(tensors)
-        self._private_store.restore_tensors(tensors, are_newer, trained_names)
+        trained = {} if self.privacy else outside_steps.find_trained_tensors(tensors)
+        self._private_store.restore_tensors(tensors, are_newer, trained)
         if not are_newer:
             history.record_save(tensors.values())
 
