@@ -10,6 +10,10 @@
 | So did a merge that landed within 5% of an earlier base. | That counted as an exact return. | Beside an adapter's reset, only a copy up to rounding does. | `test_unchecked_tensors.py` |
 | With a default device, joining raised. After `model.cpu()`, the device's memory stayed allocated. | The checks created their state without a device, and cached views of the parameters. | They name the host, and `submit` releases the views. Neither has run on a GPU. | `test_device_transfers.py` |
 
+**What failed.** The growing tolerance had no limit, and a second independent test, by a model, moved a bfloat16 base by 8% in 256 steps without an error.
+The total error is now at most 1/32 of the norm. Size cannot tell such steps from rounding: with width 128 and a rate of 0.001, PEFT's attention layer itself moved a bfloat16 base by
+1.7% in 200 steps, 2.4% in 500, 3.9% in 1,000 and 8.8% in 2,000. Its long rounds therefore raise, since their adapter too has trained on another base.
+
 **What was rejected.** A higher fixed tolerance would hide permanent merges. Those are found by the reset of their adapter, whatever the tolerance.
 
 **Cost.** With a frozen base, one sample of each of its tensors for each doubling of a round's steps.

@@ -137,6 +137,71 @@ def test_rounding_of_an_undone_merge_in_every_step_is_no_change(cluster, site):
     assert has_trained_adapter(site)
 
 
+def test_many_changes_of_the_size_of_rounding_errors_are_a_change():
+    torch.manual_seed(0)
+    layer = nn.Linear(256, 256, dtype=torch.bfloat16).requires_grad_(False)
+    (check := constants.ConstantCheck(layer, ["weight"])).record_load(())
+    for _ in range(1024):  # 6% of the norm in all
+        layer.weight += 2**-9 * layer.weight.std() * torch.randn_like(layer.weight)
+        check.count_step()
+        check.count_rewrites()
+
+    assert check.list_changes() == ["weight"]
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        "reload copy merge",
+        "reload step merge",
+        pytest.param(
+            "merge reload",
+            marks=pytest.mark.xfail(
+                strict=True, raises=ChangedConstantError, reason="it equals a small permanent merge"
+            ),
+        ),
+    ],
+)
+def test_reload_of_the_initial_adapter_and_an_undone_merge_are_no_change(cluster, site, order):
+    model = build_model()
+    with join_continuously(model, site, COUNTS, timeout=TIMEOUT) as continuous_site:
+        state = {
+            name: x.clone() for name, x in model.state_dict().items() if "base_layer" not in name
+        }
+        for action in ["step", *order.split(), "step"]:
+            if action == "step":
+                train_step(model)
+                continuous_site.finish_step(example_count=8)
+            elif action == "reload":  # as by a learning rate finder
+                model.load_state_dict(state, strict=False)
+            elif action == "copy":
+                continuous_site.copy_progress()
+                train_step(model)
+            else:
+                model.merge_adapter()
+                model.unmerge_adapter()
+    cluster.close_round()
+
+    assert has_trained_adapter(site)
+
+
+def test_merge_of_scales_that_round_to_one_raises(tmp_path):
+    config = peft.IA3Config(target_modules=["0"], feedforward_modules=[])
+    model = peft.get_peft_model(nn.Sequential(nn.Linear(WIDTH, WIDTH)).bfloat16(), config)
+    layer, paths = model.base_model.model[0], (tmp_path / "federation.toml", tmp_path / "model")
+    layer.ia3_l["default"].data = torch.full((WIDTH, 1), 1.001)
+    write_initial_model(model, paths[1], paths[0])
+    with LocalCluster(*paths, tmp_path, replica_count=1, worker_count=1) as cluster:
+        loop = join_federation(model, cluster.enroll_site("site"), timeout=TIMEOUT)
+        with contextlib.closing(loop):
+            training_round = next(loop)
+            layer.merge()
+            layer.reset_ia3_parameters("default")
+
+            with pytest.raises(ChangedConstantError, match=r"0\.base_layer"):
+                training_round.submit(COUNTS)
+
+
 def test_base_that_was_cast_to_both_16_bit_dtypes_is_unchanged():
     base = 0.02 * torch.randn(50_000)
 

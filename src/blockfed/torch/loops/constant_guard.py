@@ -64,6 +64,8 @@ class ConstantGuard:
         if self._check.names and self._step_count.bit_count() == 1:  # it synchronizes the device
             with enter_training_mode(self._model):
                 self._check.count_rewrites()
+                if self._resets.has_reset():
+                    self._list_changes(())  # before a later, undone merge leaves a drift
 
     def release_views(self) -> None:
         self._resets.release_views()
@@ -88,7 +90,16 @@ class ConstantGuard:
         return message
 
     def _list_changes(self, whole_names: Collection[str]) -> list[str]:
-        """A drift beside a reset is a permanent merge: an undone one leaves its adapter intact."""
-        names = self._check.list_changes(whole_names)
-        drifted_names = self._check.drifted_names - self._names.tables
-        return [*names, *drifted_names] if drifted_names and self._resets.has_reset() else names
+        """A reset that the next check finds beside a drift is a permanent merge.
+
+        An undone merge leaves its adapter intact, and a reload of the adapter leaves no drift.
+        """
+        check, resets = self._check, self._resets
+        if not resets.has_reset():
+            return check.list_changes(whole_names)
+        names = {*check.list_changes(check.names), *(check.drifted_names - self._names.tables)}
+        # A merge of scales near 1 changes no bit of a 16-bit base.
+        names |= check.list_layer_constants(resets.list_rescaled_layers()) - self._names.tables
+        if not names:
+            resets.clear_resets()
+        return sorted(names)

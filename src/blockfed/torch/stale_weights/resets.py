@@ -1,5 +1,7 @@
 """Finds the reset of an adapter, which follows a permanent merge however small that is."""
 
+from itertools import compress
+
 import torch
 from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
@@ -13,8 +15,9 @@ class ResetCheck:
 
     def __init__(self) -> None:
         self._sampler: RunSampler | None = None
-        self._was_nonzero: Tensor | None = None  # by tensor, like the next
-        self._is_reset: Tensor | None = None
+        # For each tensor, whether its run is all zeros and whether it is all ones.
+        self._loaded_flags = self._last_flags = torch.empty(0, device="cpu")
+        self._reset_flags: Tensor | None = None  # those that have become true
         self._has_step = False  # since the last `finish_step`
         observe_step_starts(self)
         observe_steps(self)
@@ -24,7 +27,7 @@ class ResetCheck:
         parameters = model.named_parameters() if model else ()
         sampler = RunSampler({k: x for k, x in parameters if x.requires_grad and x.ndim > 1})
         self._sampler = sampler if sampler.names else None
-        self._was_nonzero = self._is_reset = None
+        self._reset_flags = None
         self._take_sample()
 
     def record_step(self, optimizer: Optimizer) -> None:
@@ -44,17 +47,31 @@ class ResetCheck:
             self._sampler.release_views()
 
     def has_reset(self) -> bool:
-        """Return whether a matrix has become zero since the last load."""
+        """Return whether a matrix has become zeros, as LoRA's, or ones, as IA3's."""
         self._take_sample()
-        return self._is_reset is not None and bool(self._is_reset.any())
+        return self._reset_flags is not None and bool(self._reset_flags.any())
+
+    def list_rescaled_layers(self) -> set[str]:
+        """Return each `layer` whose `layer.ia3_l.default` or the like has become ones.
+
+        It counts only if it was loaded with other values, which its reset removes from a version.
+        """
+        if not self._sampler or self._reset_flags is None:
+            return set()
+        flags = (self._reset_flags.cpu() & ~self._loaded_flags)[1].tolist()
+        return {".".join(x.split(".")[:-2]) for x in compress(self._sampler.names, flags)}
+
+    def clear_resets(self) -> None:
+        if self._reset_flags is not None:
+            self._reset_flags = torch.zeros_like(self._reset_flags)
 
     def _take_sample(self) -> None:
         if not self._sampler or is_capturing_graph():
             return
-        is_nonzero = self._sampler.read_sample().any(1)
-        if self._was_nonzero is None or self._is_reset is None:
-            self._is_reset = torch.zeros_like(is_nonzero)
+        sample = self._sampler.read_sample()
+        flags = torch.stack((sample == 0, sample == 1)).all(2)
+        if self._reset_flags is None:
+            self._loaded_flags, self._reset_flags = flags.cpu(), torch.zeros_like(flags)
         else:
-            was_nonzero, is_reset = (x.to(is_nonzero) for x in (self._was_nonzero, self._is_reset))
-            self._is_reset = is_reset | (was_nonzero & ~is_nonzero)
-        self._was_nonzero = is_nonzero
+            self._reset_flags = self._reset_flags.to(flags) | (flags & ~self._last_flags.to(flags))
+        self._last_flags = flags

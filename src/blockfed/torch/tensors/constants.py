@@ -16,6 +16,7 @@ from blockfed.torch.tensors.checksums import ChecksumReader, Checksums, are_chec
 SAMPLE_SIZE = 256  # elements of each tensor
 GROUP_SIZE = 1024  # elements for each entry of a projection
 MAX_GROUP_TOLERANCES = 4  # for one entry, relative to the largest norm of a group
+MAX_TOTAL_ERROR = 2**-5  # relative to a tensor's norm, after any number of rewrites
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +81,12 @@ class ConstantCheck:
                 record.was_rewritten = is_rewritten
             record.last_fingerprint = fingerprint
         return tensors
+
+    def list_layer_constants(self, paths: Collection[str]) -> set[str]:
+        """Return the checked parameters inside the modules with these paths."""
+        tensors = self._find_tensors(self._records if paths else ())
+        ids = {id(x) for path in paths for x in self._model.get_submodule(path).parameters()}
+        return {name for name, tensor in tensors.items() if id(tensor) in ids}
 
     def list_changes(self, whole_names: Collection[str] = ()) -> list[str]:
         """Return the tensors that more than rounding has changed.
@@ -181,6 +188,5 @@ def _is_rounding(values: Tensor, projection: Tensor, expected: Tensor, rewrite_c
     tolerance *= math.sqrt(max(1, rewrite_count))  # independent errors add up like a random walk
     errors, norms = (projection[0] - expected[0]).abs(), expected[1]
     limit = MAX_GROUP_TOLERANCES * tolerance * norms.max()
-    return bool(
-        errors.max() <= limit < torch.inf and errors.norm() <= max(tolerance * norms.norm(), limit)
-    )
+    total_limit = min(max(tolerance * norms.norm(), limit), MAX_TOTAL_ERROR * norms.norm())
+    return bool(errors.max() <= limit < torch.inf and errors.norm() <= total_limit)
