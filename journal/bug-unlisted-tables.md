@@ -14,8 +14,10 @@ states that there is none. Blocks without modalities, as in a draft, count as on
 `has_table.BLOCK = false` covers both. It is by block, so that an extension does not inherit it.
 
 **What failed.** Finding tables in the autograd graph recognized 6 of 14 kinds, and reported 3 of 7 models without tokens.
+A second test, by a model, found that a table of codes in a block of codes and reports cleared the reports' own encoder, whose words were then published. Such a table now covers
+only the blocks with all of its modalities. It also found that `model extend` advised `has_tokens` for an existing modality, whose running settings it uses instead; it now advises `has_table`.
 
-**Cost.** A configuration of a large model without a table needs one statement. A wrong statement, a second table of one modality, and an unrecognized table in
+**Cost.** A configuration of a large model without a table needs one statement. A wrong statement, a second table of one modality, a vector with one weight for each word, and an unrecognized table in
 `model.constants` below small layers are still not found.
 
 **Test.** `tests/privacy/test_unlisted_tables.py`.

@@ -98,6 +98,31 @@ def test_extension_is_refused_only_for_its_own_blocks():
     assert extend_model("has_table.codes = false") == {"has_table.codes": False}
 
 
+def test_extension_of_an_existing_modality_passes_with_the_printed_statement():
+    schema = build_file_schema(SHAPES | {"text.lexicon": (4, 4)}, CONFIG)
+    text = CONFIG.replace("\n]", '{ name = "new", tensors = ["new"], modalities = ["report"] }]')
+    headers, settings = (
+        {"new": TensorHeader(dtype="F32", shape=(900, 4))},
+        parse_config(CONFIG).settings,
+    )
+
+    with pytest.raises(ConfigurationError, match="modality 'report'") as error:
+        build_extension(schema, settings, parse_config(text), headers, {})
+
+    config = parse_config(text + str(error.value).partition("configuration:")[2])
+    assert build_extension(schema, settings, config, headers, {}).tensors.keys() == {"new"}
+
+
+def test_table_of_several_modalities_covers_no_block_of_one():
+    text = CONFIG.replace('["trunk.*"]', '["trunk.*"], modalities = ["report", "codes"]')
+    shapes = SHAPES | {"trunk.wte.weight": (300, 8), "trunk.weight": (500, 500)}
+
+    with pytest.raises(ConfigurationError, match=r"modality 'report', but 'text\.lexicon'"):
+        validate_model(text, shapes)
+    assert validate_model(text + LISTED_TABLE + "has_table.trunk = false", shapes)
+    assert validate_model(text + "modalities.codes.has_tokens = false", shapes)
+
+
 def test_status_of_an_earlier_federation_names_the_modality_and_its_remedy(tmp_path, monkeypatch):
     monkeypatch.setattr("blockfed.server.cluster.initialize.validate_token_inputs", lambda *_: None)
     tensors = {name: np.zeros(shape, np.float32) for name, shape in SHAPES.items()}
@@ -125,3 +150,9 @@ def test_second_table_of_a_modality_is_refused():
 def test_constant_table_below_small_layers_is_refused():
     with pytest.raises(ConfigurationError):
         validate_model(CONFIG + 'model.constants = ["text.lexicon"]', SHAPES)
+
+
+@pytest.mark.xfail(strict=True, reason="only matrices are examined")
+def test_vector_with_a_weight_for_each_word_is_refused():
+    with pytest.raises(ConfigurationError):
+        validate_model(CONFIG, SHAPES | {"text.lexicon": (5000,)})

@@ -14,8 +14,14 @@ def validate_token_inputs(
 ) -> None:
     """Raise if a block other than `existing_blocks` may have a table that nobody has listed."""
     paragraphs = []
+    # An extension's configuration cannot change the settings of these.
+    existing_modalities = {
+        x for b in schema.blocks if b.name in existing_blocks for x in b.modalities
+    }
     for modality, names in _find_possible_tables(schema, settings, existing_blocks).items():
-        keys = _list_keys(schema, settings, modality, names)
+        keys = _list_keys(
+            schema, settings, "" if modality in existing_modalities else modality, names
+        )
         lines = [
             f"[{_format_key(keys[0][:-1])}]",
             *(f"{_format_key(k[-1:])} = false" for k in keys),
@@ -54,8 +60,9 @@ def _find_possible_tables(
         if source is IndexSource.DATA
     }
     # A table in a block of slides and reports is that of the reports, if they have their own.
-    known_inputs = {x for s in sources if not any(o and o < s for o in sources) for x in s}
-    known_inputs |= {name for name, x in settings.modalities.items() if x.has_tokens is False}
+    sources = {s for s in sources if not any(o and o < s for o in sources)}
+    known_inputs = {name for name, x in settings.modalities.items() if x.has_tokens is False}
+    known_inputs |= {x for s in sources if len(s - known_inputs) == 1 for x in s}
     known_inputs |= {""} if sources else set()  # such a block then reads the encoders' features
     tables = defaultdict(list)
     for name, tensor in schema.tensors.items():
@@ -68,7 +75,9 @@ def _find_possible_tables(
             and not (block.private or block.name in ignored_blocks)
             and settings.has_table.get(block.name) is not False
         ):
-            for modality in sorted(set(block.modalities or [""]) - known_inputs):
+            # A table of several modalities may belong to any, so it covers only blocks with all.
+            covered_inputs = {x for s in sources if s.issubset(block.modalities) for x in s}
+            for modality in sorted(set(block.modalities or [""]) - known_inputs - covered_inputs):
                 tables[modality].append(name)
     return tables
 
