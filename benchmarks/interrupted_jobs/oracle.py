@@ -17,8 +17,13 @@ from safetensors.numpy import load_file
 SITE_COUNT, JOB_STEP_COUNT, ROUND_STEP_COUNT = 12, 48, 8
 BLOCKS = ("local", "common", "rare", "held")
 TOLERANCE = 1e-5
-# gloo: the other rank has exited. An ignored exception has its type on a later line.
-EXPECTED_ERRORS = re.compile("ZeroDivisionError|SIGTERMException|gloo|Exception ignored")
+EXPECTED_ERRORS = re.compile("ZeroDivisionError|SIGTERMException|gloo")  # gloo: a rank has exited
+# The header of an ignored exception, if that is a second Ctrl-C in an exit handler.
+IGNORED_INTERRUPT = re.compile(
+    r"^Exception ignored.*\n(?=(?:(?:\[rank.\]: )?(?:Traceback| ).*\n)*"
+    r"(?:\[rank.\]: )?KeyboardInterrupt)",
+    re.M,
+)
 
 
 class JobHistory:
@@ -58,7 +63,7 @@ def check_process(job):
     if codes := set(job.exit_codes.values()) - {0, 1, 3, 143, -2, -15}:
         yield "hang or crash", f"{job}: {codes=}"
     for rank in job.exit_codes:
-        output = job.path.with_suffix(f".output{rank}").read_text()
+        output = IGNORED_INTERRUPT.sub("", job.path.with_suffix(f".output{rank}").read_text())
         for line in re.findall(r"^(?:\[rank.\]: )?[\w.]*(?:Error|Exception)\b.*", output, re.M):
             if not EXPECTED_ERRORS.search(line):
                 yield "unexpected error", f"{job}: {line[:250]}"

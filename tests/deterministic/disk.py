@@ -83,8 +83,12 @@ class Disk:
                 content[
                     self._scheduler.random.randrange(len(content)) if offset is None else offset
                 ] ^= 1
-            file.seek(0)
-            file.write(content)
+            # The clock of file times is coarse, and a vote rereads a frozen chunk by its ctime.
+            change_time = os.fstat(file.fileno()).st_ctime_ns
+            while content and os.fstat(file.fileno()).st_ctime_ns == change_time:
+                file.seek(0)
+                file.write(content)
+                file.flush()
             self._contents[os.fstat(file.fileno()).st_ino] = bytes(content)
 
     def _create_empty(self):

@@ -65,16 +65,13 @@ class Auditor:
         self._once_frozen_blocks = set()
         self._last_batch_ids = {}  # by group name, of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
-        self._damaged_services = {}  # by node and path: the process that ran at the corruption
         self._damaged_sizes = {}  # by node and path
-        self._exempt_constants = {}  # by node and candidate
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
 
     def record_corruption(self, node, path):
         """Must precede the corruption of `path`."""
         self.corrupted_digests.setdefault(node, set()).update(DIGEST_PATTERN.findall(path))
-        self._damaged_services[node, path] = node.service
         file = path, node.disk.read_durable_image()[path]
         self._damaged_sizes[node, path] = len(file[1])
         for exempt_files in self._exempt_files.get(node, {}).values():
@@ -197,13 +194,6 @@ class Auditor:
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
             self._exempt_files.setdefault(callee, {}).setdefault(message.record.digest, [])
-            # No vote rereads the frozen base. A replica that finds damage removes the file.
-            self._exempt_constants.setdefault((callee, message.record.digest), set()).update(
-                digest
-                for digest in self._cluster.federation.layout.schema.frozen_digests
-                if self._damaged_services.get((callee, f"chunks/{digest}"), ()) is callee.service
-                and (callee.disk.directory / "chunks" / digest).exists()
-            )
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
 
@@ -302,7 +292,6 @@ class Auditor:
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:
                 digests |= self.destroyed_digests.get(node, set())
-            digests |= self._exempt_constants.get((node, record.digest), set())
             if digests >= {record.digest, *record.chunk_digests, *frozen_digests}:
                 holders.append(node.name)
         if len(holders) <= len(self._cluster.replicas) // 2:

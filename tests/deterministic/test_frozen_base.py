@@ -1,4 +1,4 @@
-"""Schedules whose model has a frozen base, which no vote reads again."""
+"""Schedules whose model has a frozen base, which a vote reads again only after a change."""
 
 from dataclasses import replace
 from random import Random
@@ -39,6 +39,24 @@ def test_vote_without_the_frozen_base_is_detected(monkeypatch):
     monkeypatch.setattr(FrozenBaseStore, "verify_chunks", mock.AsyncMock())
 
     assert "P1: version 0 is committed, but only on" in str(run_frozen_schedule(0, ()))
+
+
+@pytest.mark.parametrize("detects_changes", [True, False])
+def test_no_replica_votes_with_a_damaged_frozen_chunk(monkeypatch, detects_changes):
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        digest = list_frozen_digests(simulation)[1]
+        for node in simulation.cluster.replicas[1:]:
+            simulation.auditor.record_corruption(node, f"chunks/{digest}")
+            node.disk.corrupt_chunk(digest)
+        await simulation.wait_for_progress()
+
+    if not detects_changes:
+        monkeypatch.setattr(ChunkStore, "read_change_times", lambda *_: {})
+
+    failures = run_frozen_schedule(0, (), scenario=scenario)
+
+    assert failures == [] if detects_changes else "is committed, but only on" in str(failures)
 
 
 def test_later_rounds_read_no_frozen_chunk(monkeypatch):

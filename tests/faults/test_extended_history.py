@@ -27,28 +27,37 @@ def test_only_a_persisted_update_must_not_become_stale(is_persisted):
 
 
 @pytest.mark.parametrize(
-    ("site", "is_overlapping", "expected_promises"),
+    ("site", "fault_number", "expected_promises"),
     [
-        ("site-0", True, set()),
-        ("site-1", True, {"persistence"}),
-        ("site-0", False, {"persistence"}),
+        ("site-0", 0, set()),
+        ("site-0", 3, set()),
+        ("site-0", 4, {"persistence"}),
+        ("site-1", 0, {"persistence"}),
+        ("site-0", None, {"persistence"}),
     ],
 )
 def test_persisted_update_may_become_stale_only_with_its_region(
-    site, is_overlapping, expected_promises
+    site, fault_number, expected_promises
 ):
     server = ModelServer()
     fault = Fault(actor=OPERATOR, name="kill_leader_region", region_sites={site})
     server.record_event(fault)
     update = server.submit_update(0)
     server.record_event(Exit(actor=update.actor, sequence=update.sequence, is_persisted=True))
-    if is_overlapping:
-        server.record_event(fault)
-    for _ in range(4):
+    for number in range(5):
+        if number == fault_number:
+            server.record_event(fault)
         server.commit_version([])
     server.refuse_update(update, RefusalReason.STALE_BASE_VERSION)
 
     assert list_promises(server) == expected_promises
+
+
+def build_summary(counts):
+    """`counts` has pairs of a site's index and its example count, in ascending order of index."""
+    values = [SiteValue(site=f"site-{index}", value=index / 4) for index, _ in counts]
+    summary = MetricSummary(lowest=values[0], highest=values[-1])
+    return summary.add_values((index / 4, count) for index, count in counts)
 
 
 @pytest.mark.parametrize(
@@ -63,13 +72,12 @@ def test_persisted_update_may_become_stale_only_with_its_region(
     ],
 )
 def test_summary_counts_each_acknowledged_report_once(counted_indexes, expected_promises):
-    server, summary = ModelServer(), MetricSummary()
+    server = ModelServer()
     for index in range(3):
         fields = {"value": index / 4, "example_count": 1 << index, "is_acknowledged": index < 2}
         server.record_event(Report(actor=f"site-{index}", number=0, metric="auc", **fields))
-    for index in counted_indexes:
-        summary = summary.add_values([(index / 4, 1 << index)])
-    metrics = {"auc": summary} if counted_indexes else {}
+    counts = [(index, 1 << index) for index in counted_indexes]
+    metrics = {"auc": build_summary(counts)} if counts else {}
     server.record_event(Summary(actor=OPERATOR, number=0, metrics=metrics))
 
     assert list_promises(server) == expected_promises
@@ -88,25 +96,28 @@ def test_summary_counts_each_acknowledged_report_once(counted_indexes, expected_
     ],
 )
 def test_summary_limits_a_count_only_as_documented(counts, applied_counts, is_valid):
-    server, summary = ModelServer(), MetricSummary()
+    server = ModelServer()
     for index, count in enumerate(counts):
         fields = {"value": index / 4, "example_count": count, "is_acknowledged": True}
         server.record_event(Report(actor=f"site-{index}", number=0, metric="auc", **fields))
-    for index, count in enumerate(applied_counts):
-        summary = summary.add_values([(index / 4, count)])
+    summary = build_summary(list(enumerate(applied_counts)))
     server.record_event(Summary(actor=OPERATOR, number=0, metrics={"auc": summary}))
 
     assert list_promises(server) == (set() if is_valid else {"evaluation"})
 
 
-@pytest.mark.parametrize(("lowest_index", "expected_promises"), [(0, set()), (1, {"evaluation"})])
-def test_summary_names_the_worst_site(lowest_index, expected_promises):
+@pytest.mark.parametrize(
+    ("indexes", "expected_promises"),
+    [([0, 2], set()), ([1, 2], {"evaluation"}), ([], {"evaluation"})],
+)
+def test_summary_names_the_worst_site(indexes, expected_promises):
     server = ModelServer()
     values = [SiteValue(site=f"site-{index}", value=index / 4) for index in range(3)]
     for item in values:
         fields = {"value": item.value, "example_count": 1, "is_acknowledged": True}
         server.record_event(Report(actor=item.site, number=0, metric="auc", **fields))
-    summary = MetricSummary(lowest=values[lowest_index], highest=values[2])
+    lowest, highest = [values[index] for index in indexes] or (None, None)
+    summary = MetricSummary(lowest=lowest, highest=highest)
     summary = summary.add_values((item.value, 1) for item in values)
     server.record_event(Summary(actor=OPERATOR, number=0, metrics={"auc": summary}))
 

@@ -16,10 +16,14 @@ def test_only_a_count_above_200_medians_justifies_a_hold(count, expected):
     assert list(map(str, check_history(PROBE, server.events))) == expected
 
 
-def test_second_hold_beside_an_outlying_count_is_reported():
+@pytest.mark.parametrize("is_first_round_held", [False, True])
+def test_outlying_count_justifies_no_hold_after_the_first_round(is_first_round_held):
     server = ModelServer()
-    for _ in range(2):
+    if is_first_round_held:
         server.commit_version(submit_updates(server, [2001, 10, 10]), lambda *_: [])
+    else:
+        server.commit_version(submit_updates(server, [10, 10, 10]))
+    server.commit_version(submit_updates(server, [2001, 10, 10]), lambda *_: [])
 
     violations = check_history(PROBE, server.events)
 

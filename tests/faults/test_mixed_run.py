@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from blockfed.model.config import EncodingConfig
 from blockfed.testing.faults.plan import Plan
 from blockfed.testing.faults.runner import run_faults
 from blockfed.testing.history import Probe, check_history
@@ -38,8 +39,11 @@ def test_every_kind_of_site_keeps_training_through_node_faults(tmp_path):
         ([[0.5, 1, 0], [0.5, 0.5, 0]], False, ["the steps in version 2 have weights of sum 1.5"]),
     ],
 )
-def test_checker_reports_repeated_and_undone_steps(last_values, is_rollback, expected_details):
-    probe = Probe(continuous_site_count=2)
+@pytest.mark.parametrize("download", ["float32", "ternary"])
+def test_checker_reports_repeated_and_undone_steps(
+    last_values, is_rollback, expected_details, download
+):
+    probe = Probe(continuous_site_count=2, encodings=EncodingConfig(download=download))
     events = [Rollback(actor="operator", target=0, number=2)] if is_rollback else []
     for number, values in enumerate([[[0, 0, 0]] * 2, [[0.5, 0, 0]] * 2, last_values]):
         steps = probe.encode_steps({STEP_TENSOR: np.array(values, np.float32)})

@@ -240,13 +240,17 @@ def check_rounds(history: History, contributions: Contributions) -> Iterator[Vio
                     f"{key} (base {base}) counts in version {number} and "
                     f"{next_key} (base {next_base}) in version {next_number}",
                 )
-    outlier_blocks: set[str] = set()
-    for (number, block), updates_by_site in updates_by_block.items():
+    sampled_blocks: set[str] = set()  # for which the guard has a count limit
+    for (number, block), updates_by_site in sorted(updates_by_block.items()):
         is_hold_required = (number, block) in contributions.required_holds
         if number in contributions.advanced_blocks and not is_hold_required:
             is_held = block not in contributions.advanced_blocks[number]
             updates = list(updates_by_site.values())
-            yield from _check_hold(history, number, block, updates, is_held, outlier_blocks)
+            yield from _check_hold(
+                history, number, block, updates, is_held, block in sampled_blocks
+            )
+        if len(updates_by_site) >= max(history.rules.get_min_contributors(block), 2):
+            sampled_blocks.add(block)
 
 
 def _check_hold(
@@ -255,9 +259,9 @@ def _check_hold(
     block: str,
     updates: list[Submit],
     is_held: bool,
-    outlier_blocks: set[str],
+    has_count_limit: bool,
 ) -> Iterator[Violation]:
-    """`outlier_blocks` collects the blocks that a count has held. Later counts must be limited."""
+    """With `has_count_limit`, an outlying count must be limited or refused, and holds nothing."""
     trainers = [update for update in updates if block not in update.buffer_only_blocks]
     example_count = sum(sorted(update.example_counts[block] for update in trainers or updates)[:-1])
     if example_count < history.get_min_examples(number, block):
@@ -270,8 +274,7 @@ def _check_hold(
         and not (history.is_masked and may_withhold_sum(history, number, block, updates))
     ):
         counts = [update.example_counts[block] for update in updates]
-        if block not in outlier_blocks and _has_outlying_count(counts):
-            outlier_blocks.add(block)
+        if not has_count_limit and _has_outlying_count(counts):
             return
         yield Violation("P4", f"version {number} holds {block} with {len(updates)} contributors")
 

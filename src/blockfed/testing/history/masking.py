@@ -96,17 +96,26 @@ def _dominates_holds(
     ):
         return False
     weights = {key.site: _list_weights(history, number, block, u) for key, u in members.items()}
-    old_weights = weights.pop(update.actor, [math.inf])
+    old_weights = weights.get(update.actor, [math.inf])
     weight = min(max(old_weights), max(_list_weights(history, latest_number + 1, block, update)))
-    others, min_count = sorted(weights.values(), key=max), history.rules.get_min_contributors(block)
+    others = sorted((w for site, w in weights.items() if site != update.actor), key=max)
+    min_count = history.rules.get_min_contributors(block)
 
     def is_dominant(value: float, totals: Iterable[float]) -> bool:
         return value > MAX_WEIGHT_SHARE * (value + sum(totals))
 
     while len(others) > min_count and is_dominant(max(others[-1]), map(min, others[:-1])):
         others.pop()
+    # The leader removes dominant sites in descending order, and stops at the first other one.
+    trainers = [weights[u.actor] for u in members.values() if block not in u.buffer_only_blocks]
+    has_balanced_superset = any(
+        min(w) > max(old_weights)
+        and not is_dominant(max(w), (min(x) for x in trainers if max(x) < min(w)))
+        for w in trainers
+    )
     if history.is_complete and (  # else a member may have no outcome
-        len(others) < min_count
+        min(len(others), len(earlier_members)) < min_count
+        or has_balanced_superset
         or any(is_dominant(min(w), (max(x) for x in others if x is not w)) for w in others)
     ):
         return False

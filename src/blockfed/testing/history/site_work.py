@@ -30,8 +30,11 @@ def check_exits(history: History) -> Iterator[Violation]:
 
 
 def _overlaps_region_loss(history: History, key: UpdateKey) -> bool:
+    """Return whether the region can have failed after the submission, and before the staleness."""
+    update = history.updates[key]
     return any(
-        not (fault.precedes(history.updates[key]) or history.outcomes[key].precedes(fault))
+        not (fault.precedes(update) or history.outcomes[key].precedes(fault))
+        and not history.is_stale(update.base_version, history.find_known_number(fault))
         for fault in history.get_events(Fault)
         if key.site in fault.region_sites
     )
@@ -59,8 +62,6 @@ def check_reports(history: History) -> Iterator[Violation]:
 
 
 def _matches_summary(actual: MetricSummary, expected: MetricSummary) -> bool:
-    if not (actual.lowest or actual.highest):  # as from a leader of 0.3.1, or after a lost ledger
-        expected = expected.replace(lowest=None, highest=None)
     is_close = math.isclose(actual.mean, expected.mean)
     return is_close and actual.replace(mean=0) == expected.replace(mean=0)
 
