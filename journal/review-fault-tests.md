@@ -41,7 +41,7 @@ To exclude false reports, two masked runs had an altered workload, and faults ai
 refusals, and one whose sites stayed offline for 15 to 30 s had 9 lost sealed updates. The checker accepted all of them.
 
 **The masked guard test keeps its own cluster.** On the shared one, four of five sites report tiny norms, and the guard then refuses an
-ordinary update of a later test. `tests/coordinator/test_sample_expiry.py` covers the norms of absent sites.
+ordinary update of a later test. `tests/coordinator/test_guard_samples.py` covers the norms of absent sites.
 
 ## A second review, for 0.4.0
 
@@ -71,3 +71,23 @@ A reader who wrote none of these changes compared each changed assertion, limit,
 | | `simulation/reference.py` | The earlier tolerances grow by a factor of one roundoff. Ternary's grows with each round, and takes only a value at the threshold from the server. |
 | | `testing/relay.py` | Equivalent: every relay process gets each partition, also one that starts later. |
 | d3f47dc1..592e8b37 | `environment.py` gives threads of earlier tests another random stream; `test_early_vote.py` gains a mock's field | No assertion changed, and a seed gives the simulation the same stream. |
+
+## Restored for 0.4.1
+
+A model compared the checks with those of 0.3.1, and with the rules of 0.4.1. No restored check found a new bug.
+
+| What passed | Requirement now |
+|---|---|
+| A vote with a damaged chunk of the frozen base | The auditor has no exemption. The simulated damage always changes the file's ctime; decay that does not has an expected failure. |
+| One hold beside an outlying count, in any round | Only in the block's first round with K contributors, before the guard has a limit. |
+| An envelope refusal after one withheld sum and an empty round, or of a site that a larger member balances | Both holds have K members, and every larger member is dominant too. |
+| A summary without its best and worst site | It names both. |
+| A stale persisted update, after any overlapping loss of its region | The loss began before the update was stale. |
+| Any ignored exception in an interrupted job | Only `KeyboardInterrupt`. |
+| One private step after a rank's failure under Lightning's launcher or FSDP2, which the first boundary saves anyway | Two steps. |
+| A test that asserted the error instead of the right result | An expected failure stands beside it: `ModelPruning`, two normalizations, three ambiguous loaders. |
+| No test of a 10,000-fold growth of all counts, or of a late worker after the restore of a 0.3.0 backup | Each has an expected failure. |
+
+**Still looser.** On real processes, a region that returns just before the staleness limit still excuses its persisted updates, because a replay
+has no time bound on a loaded machine. `test_persisted_update_counts_once_its_region_returns` requires the replay in virtual time.
+`is_disk_minimal` accepts a sparse pack. A bound of 32 times its needed bytes was tried and removed: without any compaction, eight seeds still met it.

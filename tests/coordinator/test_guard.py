@@ -503,6 +503,14 @@ def test_inflated_count_without_steps_gets_nine_tenths_of_the_weight():
     assert run_two_rounds(updates)[1]["inflated"] <= 9 * 3000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the previous round sets the limits")
+def test_10000_fold_growth_of_all_counts_gets_no_site_refused():
+    _, ledger = run_round(create_updates(3, count=2))
+    updates = [create_update(f"site-{i}", count) for i, count in enumerate([8192, 8191, 20_000])]
+
+    assert COUNT not in run_round(updates, parent=ledger)[0].values()
+
+
 def test_count_of_up_to_2000_is_never_limited():
     updates = [*create_updates(3, count=10, step_count=5), create_update("a", 2000, step_count=5)]
 

@@ -20,6 +20,10 @@ from tests.deterministic.test_persistence import get_context
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, start_replicas
 
+LATE_WORKER_MARK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="a snapshot of release 0.3.0 lists no workers"
+)
+
 
 @pytest.mark.parametrize("stored_level", [1, *range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION)])
 def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level):
@@ -48,8 +52,8 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level
 
 @pytest.mark.parametrize(
     ("has_worker_list", "stopped_count"),
-    [(False, 3), (True, 1)],
-    ids=["of 0.3.0", "of 0.3.1"],
+    [(False, 3), (True, 1), pytest.param(False, 1, marks=LATE_WORKER_MARK)],
+    ids=["of 0.3.0", "of 0.3.1", "of 0.3.0, one late worker"],
 )
 @pytest.mark.parametrize("level", range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION))
 def test_restored_snapshot_keeps_the_feature_level_until_the_workers_start(

@@ -40,7 +40,11 @@ def cluster(tmp_path_factory):
         pytest.param({"t.1.bias": 31.4}, "", [2, 1, 1, 2, 1, 1, 1], id="second_bias"),
         pytest.param({"t.1.weight": 0.4}, "", [1, 2, 2, 1, 2, 2, 1], id="weight"),
         pytest.param({"t.0.bias": 33}, "", [1] * 7, id="large"),
-        pytest.param({"head": 0}, "", [1, 1, 1, 1, 1, 1, 2], id="unchanged"),
+        pytest.param({"head": 31.4}, "", [1, 1, 1, 1, 1, 1, 2], id="head"),
+        # The sizes must not distinguish an unchanged tensor from a small one.
+        pytest.param({"head": 0}, "", [1, 1, 1, 1, 1, 1, 2], id="unchanged_head"),
+        pytest.param({"t.0.bias": 0}, "", [2, 1, 1, 2, 1, 1, 1], id="unchanged_bias"),
+        pytest.param({"t.1.weight": 0}, "", [1, 2, 2, 1, 2, 2, 1], id="unchanged_weight"),
         pytest.param({}, "fixed_upload_size = true\n", [2] * 7, id="fixed_upload_size"),
     ],
 )

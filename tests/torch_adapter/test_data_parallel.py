@@ -225,7 +225,8 @@ def leave_sharded_loop(rank, directory, site_directory, delay_second_rank):
     model = fully_shard(StepModel(), mesh=init_device_mesh("cpu", (2,)))
     loop = join_federation(model, site_directory, timeout=TIMEOUT)
     next(loop)
-    train_step(model, -rank)  # one element of each shard
+    for _ in range(2):  # the first boundary is saved in any case
+        train_step(model, -rank)  # one element of each shard
     if rank == 1:
         delay_second_rank(model, directory)
     else:
@@ -250,7 +251,7 @@ def test_sharded_private_block_is_saved_if_a_rank_leaves_late(federation, tmp_pa
 
     torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
 
-    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [0.5] * 2
+    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [1] * 2
 
 
 def test_rank_that_is_blocked_in_a_collective_does_not_hang_the_exit(federation, tmp_path):
@@ -267,7 +268,7 @@ def test_sharded_private_block_is_saved_if_only_one_rank_leaves(federation, tmp_
 
     torch.multiprocessing.spawn(leave_sharded_loop, arguments, nprocs=2)
 
-    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [0.5] * 2
+    assert load_file(site_directory / "private.safetensors")["local"][[0, -1]].tolist() == [1] * 2
 
 
 def fail_continuous_loop(rank, directory, site_directory):

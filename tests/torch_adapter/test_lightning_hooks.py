@@ -356,6 +356,16 @@ def test_unknown_batch_size_needs_count_examples(federation, kind):
     assert update.trained_counts == {"rare": 7}
 
 
+@pytest.mark.xfail(raises=ConfigurationError, strict=True, reason="the batch size is unknown")
+@pytest.mark.parametrize("kind", ["own_iterator", "out_of_order", "batch_as_item"])
+def test_ambiguous_loader_is_counted_without_count_examples(federation, kind):
+    trainer = build_trainer(federation.enroll_site(), {"rare": 30})
+    trainer.fit(ImageListModule(), AMBIGUOUS_LOADERS[kind]())
+    (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
+
+    assert update.trained_counts == {"rare": 7}
+
+
 def test_unwrapped_item_counts_as_one_example(federation):
     loader = torch.utils.data.DataLoader(torch.zeros(3, 5), collate_fn=operator.itemgetter(0))
     build_trainer(federation.enroll_site(), {"rare": 6}).fit(ImageListModule(), loader)
@@ -407,15 +417,28 @@ def test_short_batch_out_of_order_counts_each_example_once(federation, collate_f
     assert update.trained_counts == {"rare": 5}
 
 
-def test_steps_under_model_pruning_are_saved_and_refused(federation, loader):
-    module, trainer = StepModule(), build_trainer(site_directory := federation.enroll_site())
+def fit_with_pruning(site_directory, loader):
+    module, trainer = StepModule(), build_trainer(site_directory)
     parameters = [(module.network, "common")]
     pruning = lightning.pytorch.callbacks.ModelPruning(
         "l1_unstructured", parameters, amount=1, use_lottery_ticket_hypothesis=False
     )
     trainer.callbacks.append(pruning)
+    trainer.fit(module, loader)
+
+
+@pytest.mark.xfail(raises=ModelMismatchError, strict=True, reason="pruning renames the parameter")
+def test_steps_under_model_pruning_are_submitted(federation, loader):
+    fit_with_pruning(federation.enroll_site(), loader)
+    federation.commit_updates()
+
+    assert federation.fetch_values("common", 4) == [1, 1, 1, 0]
+
+
+def test_steps_under_model_pruning_are_saved_and_refused(federation, loader):
+    site_directory = federation.enroll_site()
     with pytest.raises(ModelMismatchError, match=r"prune\.remove"):
-        trainer.fit(module, loader)
+        fit_with_pruning(site_directory, loader)
 
     assert load_file(site_directory / "private.safetensors")["local"][:4].tolist() == [1, 1, 1, 0]
     unsubmitted = load_file(site_directory / "unsubmitted.safetensors")

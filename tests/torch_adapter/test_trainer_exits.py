@@ -80,11 +80,12 @@ transformers.Trainer(LossModel(), arguments, train_dataset=rows, callbacks=callb
 """
 LIGHTNING_JOB = """
 import pathlib, sys, time
+from blockfed.torch import lightning
 from blockfed.torch.loops.session import SiteSession
 from tests.torch_adapter import test_lightning
 
 def fail_second_rank(module, batch, batch_index):
-    if batch_index == module.global_rank == 1:
+    if (batch_index, module.global_rank) == (2, 1):  # the first boundary is saved in any case
         raise ValueError("a corrupt record")
 
 def save_slowly(session, save=SiteSession.save_after_interruption):
@@ -93,7 +94,8 @@ def save_slowly(session, save=SiteSession.save_after_interruption):
 
 test_lightning.StepModule.on_train_batch_start = fail_second_rank
 SiteSession.save_after_interruption = save_slowly
-test_lightning.fit_module(pathlib.Path(sys.argv[1]), [0, 1, 2, 3], strategy="ddp", devices=2)
+lightning.KILL_DELAY_SECONDS = 120  # a margin for a loaded machine; the default has its own test
+test_lightning.fit_module(pathlib.Path(sys.argv[1]), [*range(6)], strategy="ddp", devices=2)
 """
 
 
@@ -142,11 +144,11 @@ def test_exit_from_a_hugging_face_callback_submits_the_steps(federation, tmp_pat
     assert federation.fetch_values("common", 2) == [1, 0]
 
 
-def test_first_private_step_outlasts_a_kill_during_a_slow_save(federation, tmp_path):
+def test_slow_save_outlasts_an_exception_on_another_rank(federation, tmp_path):
     run_job(LIGHTNING_JOB, site_directory := federation.enroll_site(), tmp_path)
 
     values = load_file(site_directory / "private.safetensors")["local"]
-    assert values[values != 0].tolist() == [0.5, 0.5]  # one example of each rank
+    assert values[values != 0].tolist() == [0.5] * 4  # two examples of each rank
 
 
 def test_lightning_launcher_lets_the_ranks_save_before_it_kills_them(tmp_path, monkeypatch):

@@ -504,6 +504,14 @@ def test_normalization_beside_a_checkpoint_or_unused_rows_must_be_unchecked(
         train_with_normalization(row_count, restores_checkpoint, [])
 
 
+@pytest.mark.xfail(raises=StaleWeightsError, strict=True, reason="the constraint is not recognized")
+@pytest.mark.parametrize(("row_count", "restores_checkpoint"), [(16, True), (1, False)])
+def test_normalization_beside_a_checkpoint_or_unused_rows_is_not_stale(
+    row_count, restores_checkpoint
+):
+    train_with_normalization(row_count, restores_checkpoint, [])
+
+
 def train_with_normalization(row_count, restores_checkpoint, patterns):
     torch.manual_seed(0)
     site = Site(False, nn.Sequential(nn.Linear(16, 16)))
