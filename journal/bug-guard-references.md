@@ -40,7 +40,9 @@ Requiring growth at all active sites refused a restart at three of six for four 
 of 40 histories from 56 to 66, above their bound, because a refused fault then excuses its repetition.
 
 **Cost.** A lasting fault of half of the active sites, if no other is among the newest, looks like a restart, and passes after 1 round instead of 25.
-A site that misses four rounds looks absent: a fault of all the others then passes, and a norm over 100 times theirs needs step counts. An honest site with over 90% of a block's examples, and no more
+A site that misses four rounds looks absent: a fault of all the others then passes, and a norm over 100 times theirs needs step counts.
+With step counts, each site has its own count limit, so a site whose count jumps can outweigh an already limited, larger one for a round.
+An honest site with over 90% of a block's examples, and no more
 steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.
 
 **Still open.** A true fault in a block's first round holds it once: no earlier sample exists, and the update is accepted and folded before the others arrive.

@@ -18,7 +18,7 @@ MAX_SHARES = {
     "honest updates refused": ("honest updates", 0.02),
     "honest updates refused, constant": ("honest updates", 0),
     "honest contributions held": ("honest updates", 0.005),
-    "versions with a fault": ("faulty updates", 0.11),
+    "versions with a fault": ("faulty updates", 0.09),
     "versions with a fault of a minority": ("faulty updates", 0.03),
 }
 SCHEDULES = {
@@ -116,6 +116,7 @@ def check_histories(first_seed, seed_count):
         print(f"{name}: {total}")
     for name, (reference, max_share) in MAX_SHARES.items():
         assert totals[name] <= max_share * totals[reference], name
+    return totals
 
 
 if __name__ == "__main__":

@@ -183,7 +183,9 @@ def test_lasting_fault_of_all_active_sites_stays_refused():
 
 
 def test_errors_on_random_histories_are_within_their_bounds():
-    check_histories(20_000, 40)
+    totals = check_histories(20_000, 40)
+
+    assert totals["versions with a fault"] <= 0.06 * totals["faulty updates"]  # for these seeds
 
 
 def test_ledger_with_the_drift_of_release_031_sets_limits():
