@@ -81,6 +81,7 @@ A model compared the checks with those of 0.3.1, and with the rules of 0.4.1. No
 | A vote with a damaged chunk of the frozen base | The auditor has no exemption. The simulated damage always changes the file's ctime; decay that does not has an expected failure. |
 | One hold beside an outlying count, in any round | Only in the block's first round with K contributors, before the guard has a limit. |
 | An envelope refusal after one withheld sum and an empty round, or of a site that a larger member balances | Both holds have K members, and every larger member is dominant too. |
+| Any void of two regions in the tests of conflicting policies | Only the deferral of one site, after both are accepted. |
 | A summary without its best and worst site | It names both. |
 | A stale persisted update, after any overlapping loss of its region | The loss began before the update was stale. |
 | Any ignored exception in an interrupted job | Only `KeyboardInterrupt`. |

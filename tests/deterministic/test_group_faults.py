@@ -8,6 +8,7 @@ import pytest
 
 from blockfed.protocol import control, membership
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
+from blockfed.server.coordinator.rules.worker_groups import record_workers
 from blockfed.server.coordinator.workers.admission import Admission
 from tests.deterministic import test_operator_commands
 from tests.deterministic.regions import create_region_config, run_with_regions
@@ -149,7 +150,8 @@ def test_group_is_retired_once_its_workers_are_revoked():
     run_scenario(scenario)
 
 
-def test_lost_group_is_kept_while_another_group_has_its_workers_node_name():
+@pytest.mark.parametrize("has_worker_groups", [True, False], ids=["level 5", "level 4"])
+def test_lost_group_is_kept_while_another_group_has_its_workers_node_name(has_worker_groups):
     async def scenario(simulation):
         await wait_for_record(simulation, 1)
         simulation.auditor.faulty_regions.add("asia")
@@ -163,7 +165,10 @@ def test_lost_group_is_kept_while_another_group_has_its_workers_node_name():
 
         def can_retire_with_address(address):
             workers = tuple(worker.replace(address=address) for worker in placement.workers)
-            state = context.state_store.state.replace(worker_groups={})  # as at feature level 4
+            state = context.state_store.state.replace(worker_groups={})
+            if has_worker_groups:  # asia's workers register, and later the running ones
+                state = record_workers(state, workers)
+                state = record_workers(state, [member.info for member in context.list_members()])
             with (
                 mock.patch.dict(placements, asia=placement.replace(workers=workers)),
                 mock.patch.object(context.state_store, "state", state),

@@ -10,7 +10,7 @@ from tests.deterministic.test_masked_rounds import get_hold_reasons
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
 from tests.deterministic.test_region_blame import SUBGROUP_LOCATIONS
-from tests.deterministic.test_region_updates import exit_sites, list_sites
+from tests.deterministic.test_region_updates import exit_sites, list_sites, permit_deferral_voids
 from tests.deterministic.test_regions import run_scenario
 
 # Each is the only site with the image block in its region.
@@ -34,10 +34,10 @@ def uncertain_attendance(monkeypatch):
 
 
 @pytest.mark.usefixtures("uncertain_attendance")
-def test_sites_with_conflicting_policies_take_turns():
+def test_sites_with_conflicting_policies_take_turns(monkeypatch):
     async def scenario(simulation):
         simulation.workload.is_calm = True
-        simulation.auditor.faulty_regions |= {"eu", "asia"}
+        permit_deferral_voids(simulation, monkeypatch, CONFLICTING_POLICIES)
 
         await wait_for_record(simulation, 5)
 

@@ -1,10 +1,13 @@
 """Persisted, masked and restricted updates in three regions."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from blockfed.protocol import masks, persistence, replicas, sites, workers
+from blockfed.server.coordinator.rounds import reduction
+from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.transport.regions import RegionSelector
 from tests.deterministic.regions import create_region_config, run_with_regions
 from tests.deterministic.test_masked_rounds import get_hold_reasons
@@ -195,14 +198,27 @@ def test_sealed_members_that_cannot_use_another_region_hold_their_blocks():
     run_scenario(scenario, is_masked=True, allowed_regions={"site-5": ("eu",)})
 
 
-def test_site_is_told_before_its_upload_that_no_region_can_add_its_sum():
+def permit_deferral_voids(simulation, monkeypatch, policies):
+    """Justify only a void that defers one site of `policies`, after all of them are accepted."""
+
+    async def discard_deferred_group(context, group_names, cause):
+        assert policies.keys() <= context.state_store.round.updates.keys()
+        (region,) = group_names
+        assert (region,) in policies.values()
+        with mock.patch.object(simulation.auditor, "faulty_regions", {region}):
+            await discard_accumulators(context, group_names, cause)
+
+    monkeypatch.setattr(reduction, "discard_accumulators", discard_deferred_group)
+
+
+def test_site_is_told_before_its_upload_that_no_region_can_add_its_sum(monkeypatch):
     """Each of the two sites is the only one with the image block in its region."""
 
     async def scenario(simulation):
         simulation.workload.is_calm = True
         # The checker knows no policy, so to it every such refusal is unjustified.
         simulation.checked_promises = {f"P{number}" for number in range(1, 11)} - {"P7"}
-        simulation.auditor.faulty_regions |= {"eu", "asia"}  # one waits if both upload at once
+        permit_deferral_voids(simulation, monkeypatch, policies)  # both may upload at once
         await wait_for_record(simulation, 4)
 
         updates = [u for index in (2, 6) for u in simulation.workload.sites[index].updates]
@@ -214,4 +230,5 @@ def test_site_is_told_before_its_upload_that_no_region_can_add_its_sum():
         for record in simulation.auditor.versions:
             assert get_hold_reasons(record).get("encoder.image") != "region_policy"
 
-    run_scenario(scenario, allowed_regions={"site-2": ("eu",), "site-6": ("asia",)})
+    policies = {"site-2": ("eu",), "site-6": ("asia",)}
+    run_scenario(scenario, allowed_regions=policies)

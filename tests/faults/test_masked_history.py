@@ -214,6 +214,20 @@ def test_envelope_refusal_needs_two_holds_and_a_dominant_site(held_round_counts,
     assert {violation.promise for violation in violations} == promises
 
 
+@pytest.mark.parametrize(("count", "promises"), [(81, set()), (80, {"P7"})])
+def test_site_that_was_in_neither_hold_is_refused_only_if_it_would_dominate(count, promises):
+    server = ModelServer()
+    for _ in range(2):
+        server.commit_version(submit_updates(server, DOMINATED), lambda *_: [])
+    update = Submit(actor="site-3", sequence=1, base_version=2, example_counts={"trunk": count})
+    server.refuse_update(server.record_event(update), "invalid_envelope")
+    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
+
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
+
+    assert {violation.promise for violation in violations} == promises
+
+
 @pytest.mark.parametrize("weight", [64, 32])
 @pytest.mark.parametrize("hold_count", [1, 2, 3])
 def test_holds_permit_no_lower_weight(hold_count, weight):
