@@ -14,6 +14,11 @@ the sum is released. From feature level 5, the ledger has each withheld block's 
 **A wrong guess.** Resetting the count in an empty round would suffice for the single hold. But sites that take two rounds for an update would never reach two holds,
 so up to 12 rounds with too few contributors leave the record unchanged.
 
-**Cost.** A dominant site can be refused for those 12 rounds if the others have left. A large site that joins during the holds waits until the block advances.
+**What failed.** A second independent test, by a model, held a block in 8 of 8 rounds with two sites that had 2,000 and 50 examples in alternation: a member was exempt by
+its last weight. The ledger now has each site's maximum over the holds, and a member is judged by the lower of that and its new weight. The new weight alone
+would refuse every member when all weights grow together.
+
+**Cost.** The record of a withheld block has a second weight for each site. Below feature level 5, sites can still dominate in turn.
+If all weights fall over 12-fold between two holds and then recover, every site can be refused for 12 rounds. A dominant site can be refused for those 12 rounds if the others have left. A large site that joins during the holds waits until the block advances.
 
 **Test.** `tests/coordinator/test_dominant_sites.py`.

@@ -102,3 +102,30 @@ def test_members_that_have_left_get_no_site_refused_for_good():
     rounds = [create_headers(50, 50, 50, 1000)] * 2 + [create_headers(*[900] * 3, prefix="x")] * 14
 
     assert run_rounds(rounds)[-1] == (None, [])
+
+
+@pytest.mark.parametrize("site_count", [2, 3])
+@pytest.mark.parametrize("empty_round_count", [0, 1])
+def test_block_advances_beside_sites_that_dominate_in_turn(site_count, empty_round_count):
+    rounds = []
+    for index in [*range(site_count), 0]:
+        weights = [2000 if site_index == index else 50 for site_index in range(site_count)]
+        rounds += [create_headers(*weights, 50, 50, 50)] + [[]] * empty_round_count
+
+    results = run_rounds(rounds)[:: 1 + empty_round_count]
+
+    assert results == [(WITHHELD, [])] * site_count + [(None, ["site-0"])]
+
+
+def test_members_whose_weights_all_grow_are_not_refused():
+    rounds = [create_headers(50, 50, 50, 50, 2000)] * 2 + [create_headers(*[2000] * 5)]
+
+    assert run_rounds(rounds)[-1] == (None, ["site-4"])
+
+
+def test_site_that_has_dominated_is_accepted_with_a_low_weight():
+    rounds = [
+        create_headers(*weights, 50, 50, 50) for weights in [(2000, 50), (50, 2000), (50, 50)]
+    ]
+
+    assert run_rounds(rounds)[-1] == (None, [])

@@ -96,6 +96,7 @@ class WithheldSum(Record):
     hold_count: int  # in a row, apart from rounds with too few contributors
     skipped_round_count: int = 0  # such rounds since
     weights: dict[str, float]  # by site
+    max_weights: dict[str, float] = {}  # by site, over all holds; empty at the first
     buffer_only_sites: tuple[str, ...] = ()
 
 

@@ -24,7 +24,8 @@ def record_withheld_sums(parent: Ledger, ledger: Ledger) -> Ledger:
     for name, health in ledger.blocks.items():
         previous = parent.withheld_sums.get(name)
         if health.hold_reason is HoldReason.MASK_SUM_WITHHELD:
-            sums[name] = _describe_sum(ledger, name, previous.hold_count + 1 if previous else 1)
+            current = _describe_sum(ledger, name, 1)
+            sums[name] = _append_hold(previous, current) if previous else current
         elif (
             health.hold_reason is HoldReason.TOO_FEW_CONTRIBUTORS
             and previous
@@ -49,7 +50,8 @@ def describe_withholding(
 ) -> str | None:
     """Return why the update would hold a block that the previous members advance without it.
 
-    A site that was no member is judged too, or two sites would hold the block in turn.
+    A site that was no member is judged too, or two sites would hold the block in turn. A member's
+    weight counts only up to its maximum in the holds, since the others' may have grown as well.
     """
     sums, share = find_withheld_sums(open_round.parent.ledger), limits.max_weight_share
     for section in header.sections:
@@ -67,11 +69,14 @@ def describe_withholding(
         min_count = settings.get_min_contributors(open_round.layout.blocks[block].config)
         if len(others) < max(min_count, limits.min_contributors):
             continue
-        total = math.fsum(others.values())
+        total = math.fsum(weight for site, weight in members.items() if site != header.site)
+        weight = section.weight
+        if header.site in members:
+            weight = min(weight, withheld.max_weights.get(header.site, members[header.site]))
         if header.min_contributors > len(members):
             cause = f"its policy's min_contributors={header.min_contributors} is not reached"
             remedy = "lower that value, or omit the block"
-        elif header.site not in members and section.weight > share * (total + section.weight):
+        elif weight > share * (total + weight):
             cause = f"it has over {share:.0%} of the weight"
             remedy = "ask the operator for a lower weight multiplier, or omit the block"
         else:
@@ -90,6 +95,13 @@ def _describe_sum(ledger: Ledger, block: str, hold_count: int) -> WithheldSum:
         weights={update.site: update.weights[block] for update in updates},
         buffer_only_sites=tuple(u.site for u in updates if block in u.buffer_only_blocks),
     )
+
+
+def _append_hold(previous: WithheldSum, current: WithheldSum) -> WithheldSum:
+    max_weights = previous.weights | previous.max_weights
+    for site, weight in current.weights.items():
+        max_weights[site] = max(weight, max_weights.get(site, weight))
+    return current.replace(hold_count=previous.hold_count + 1, max_weights=max_weights)
 
 
 def _remove_dominant_sites(weights: Mapping[str, float], max_share: float) -> dict[str, float]:
