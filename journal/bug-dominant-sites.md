@@ -18,7 +18,7 @@ so up to 12 rounds with too few contributors leave the record unchanged.
 its last weight. The ledger now has each site's maximum over the holds, and a member is judged by the lower of that and its new weight. The new weight alone
 would refuse every member when all weights grow together.
 
-**Cost.** The record of a withheld block has a second weight for each site. Below feature level 5, sites can still dominate in turn.
+**Cost.** The record of a withheld block has a second weight for each site. Sites can still dominate in turn below feature level 5, or beside fewer than K others.
 If all weights fall over 12-fold between two holds and then recover, every site can be refused for 12 rounds. A dominant site can be refused for those 12 rounds if the others have left. A large site that joins during the holds waits until the block advances.
 
 **Test.** `tests/coordinator/test_dominant_sites.py`.

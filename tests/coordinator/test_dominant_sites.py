@@ -129,3 +129,12 @@ def test_site_that_has_dominated_is_accepted_with_a_low_weight():
     ]
 
     assert run_rounds(rounds)[-1] == (None, [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the K other sites must be those of the last sum"
+)
+def test_block_advances_if_it_needs_one_of_two_sites_that_dominate_in_turn():
+    rounds = [create_headers(2000, 50, 50, 50), create_headers(50, 2000, 50, 50)] * 4
+
+    assert None in [reason for reason, _ in run_rounds(rounds)]

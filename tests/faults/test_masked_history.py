@@ -192,6 +192,8 @@ def test_envelope_refusal_precedes_the_acceptance_and_is_final_until_a_retry(kin
         pytest.param([[*DOMINATED, 5000]] * 2, 100, set(), id="second_dominant_site"),
         pytest.param([[*DOMINATED, 300, 5000]] * 2, 100, {"P7"}, id="balanced_by_a_larger_site"),
         pytest.param([DOMINATED], 100, {"P7"}, id="one_hold"),
+        pytest.param([DOMINATED, [10, 1000, 10, 10]], 100, set(), id="dominant_in_turn"),
+        pytest.param([[10, 1000, 10, 10]] * 2, 100, {"P7"}, id="dominant_for_the_first_time"),
         pytest.param([DOMINATED] * 2, 80, {"P7"}, id="no_longer_dominant"),
         pytest.param([DOMINATED, DOMINATED, []], 100, set(), id="empty_last_round"),
         pytest.param([DOMINATED, DOMINATED, *[[]] * 13], 100, {"P7"}, id="holds_long_ago"),

@@ -66,7 +66,7 @@ def may_exclude_update(history: History, number: int, block: str, update: Submit
 
     The block's last two rounds with K members, up to `number`, must be holds. The site must
     dominate the K or more other members of the last that remain without any dominant one, both with
-    its weight there and with that of `update`.
+    its largest weight in the holds and with that of `update`.
     """
     return any(
         _dominates_holds(history, (earlier, last, number), block, update)
@@ -90,13 +90,12 @@ def _dominates_holds(
 ) -> bool:
     earlier_number, number, latest_number = numbers
     members, earlier_members = (_find_members(history, n, block) for n in (number, earlier_number))
-    if any(
-        block in history.outcomes[key].counted_blocks and block not in member.buffer_only_blocks
-        for key, member in (members | earlier_members).items()
-    ):
+    if _has_advanced(history, block, members | earlier_members):
         return False
     weights = {key.site: _list_weights(history, number, block, u) for key, u in members.items()}
-    old_weights = weights.get(update.actor, [math.inf])
+    old_weights = weights.get(update.actor, [math.inf]) + list(
+        _list_held_weights(history, earlier_number, block, update.actor)
+    )
     weight = min(max(old_weights), max(_list_weights(history, latest_number + 1, block, update)))
     others = sorted((w for site, w in weights.items() if site != update.actor), key=max)
     min_count = history.rules.get_min_contributors(block)
@@ -120,6 +119,25 @@ def _dominates_holds(
     ):
         return False
     return is_dominant(weight, map(min, others))
+
+
+def _has_advanced(history: History, block: str, members: dict[UpdateKey, Submit]) -> bool:
+    return any(
+        block in history.outcomes[key].counted_blocks and block not in member.buffer_only_blocks
+        for key, member in members.items()
+    )
+
+
+def _list_held_weights(history: History, number: int, block: str, site: str) -> Iterator[float]:
+    """Yield the weights of `site` in the consecutive holds with K members that end at `number`."""
+    for candidate in range(number, 0, -1):
+        members = _find_members(history, candidate, block)
+        if _has_advanced(history, block, members):
+            return
+        if len(members) >= history.rules.get_min_contributors(block) or not history.is_complete:
+            for key, member in members.items():
+                if key.site == site:
+                    yield from _list_weights(history, candidate, block, member)
 
 
 def _find_members(history: History, number: int, block: str) -> dict[UpdateKey, Submit]:
