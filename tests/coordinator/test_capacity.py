@@ -115,7 +115,9 @@ def test_enrollment_stops_at_the_capacity(monkeypatch):
     async def scenario():
         await add_site("a", ("xray",))
         await add_site("b", ("xray",), SiteState.ENROLLED)
-        await add_site("revoked", ("xray",), SiteState.REVOKED)
+        state_store.registry["revoked"] = SiteRecord(
+            name="revoked", credential_id="revoked", modalities=("xray",), state=SiteState.REVOKED
+        )
         with pytest.raises(RequestError, match=r"'c', 3 sites could make 9 .* limit of 6"):
             await add_site("c", ("xray",))
         await add_site("c", ())

@@ -224,7 +224,7 @@ def test_refusal_that_another_client_received_drops_the_progress(tmp_path):
         assert not run_job(site_directory).rare[:-1].any()
 
 
-def test_fault_that_held_its_block_is_refused_and_dropped_in_the_next_round(tmp_path):
+def test_fault_that_held_its_block_is_dropped_and_not_sent_again(tmp_path):
     with StepFederation(tmp_path) as federation:
         model, site_directory = StepModel(), federation.enroll_site()
         with join_site(model, site_directory) as site:
@@ -235,7 +235,8 @@ def test_fault_that_held_its_block_is_refused_and_dropped_in_the_next_round(tmp_
 
         run_job(site_directory, [1])
 
-        assert federation.operator.get_status(TIMEOUT).update_counts["refused"] == 1
+        update_counts = federation.operator.get_status(TIMEOUT).update_counts
+        assert (update_counts["refused"], update_counts["accepted"]) == (0, 1)
         assert run_job(site_directory).rare[0] == federation.fetch_values("rare", 1)[0] == 0
 
 
