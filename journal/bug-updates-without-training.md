@@ -6,7 +6,7 @@
 |---|---|---|---|
 | A LoRA adapter was merged into a bfloat16 base and reset. The zeroed adapter undid the previous version. | The merge was below the tolerance for an undone one. | An undone merge leaves its adapter intact, so a drift raises if a trainable matrix became zero in that round. | `test_peft_base.py` |
 | The `torch.distributed.checkpoint` recipe restored a schedule-free iterate, which undid half of another site's step. | The check compared identities, and that recipe writes in place. | Samples of 16 iterates are compared between steps. They are registered as weight copies, so each load shifts them too. | `test_replaced_training.py` |
-| A count in a buffer became -0.80. | A plain state dict does not mark buffers, so stale deltas were added. The loop only warned. | It raises. | `test_tensor_kinds.py` |
+| A count in a buffer became -0.80. | A plain state dict does not mark buffers, so stale deltas were added. The loop only warned. | It raises if the buffer's block is declared. The first fix also raised for a block that is not sent. | `test_tensor_kinds.py` |
 | Under DeepSpeed, Adam's momentum moved an unused encoder, which was committed. | Gradients of master weights are not observed. | A block with master weights is left out if a complete record has no call of its layers, and [its masters' gradients are read](bug-master-weight-gradients.md). | `test_untrained_blocks.py` |
 | Under ZeRO, 4 steps with 24 parameter groups were declared as 96, which widened the norm guard's limit. | ZeRO steps each group in turn. | One optimizer's calls on disjoint parameters are one step. | `test_steps.py` |
 | With `min_example_count = 20`, the ledger had one slide's exact loss. | The policy was applied to the update's count, and the metric is one step's. | A metric is omitted unless its step's count reaches the minimum. | `test_step_metrics.py` |

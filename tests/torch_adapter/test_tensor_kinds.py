@@ -294,6 +294,20 @@ def test_changed_buffer_that_a_file_made_a_parameter_is_refused(tmp_path, train_
         assert not cluster.operator.get_record(cluster.close_round()).ledger.updates
 
 
+def test_changed_buffer_of_an_undeclared_block_is_no_error(tmp_path):
+    model, path = nn.ModuleDict({"a": nn.Linear(4, 2), "b": nn.Linear(4, 2)}), tmp_path / "model.pt"
+    model.b.register_buffer("prototypes", torch.ones(2))
+    torch.save(model.state_dict(), path)
+    config_path = write_config(tmp_path, "a.*", "b.*")
+    with LocalCluster(config_path, path, tmp_path / "cluster", 1, 1) as cluster:
+        for training_round in join_federation(model, cluster.enroll_site("site"), round_count=1):
+            model.a(torch.randn(8, 4)).sum().backward()
+            torch.optim.SGD(model.parameters(), 0.1).step()
+            model.b.prototypes.mul_(0.5)
+
+            assert training_round.submit({"0": 50, "1": 0})
+
+
 def test_extension_stores_a_tie_once_and_within_one_block(tmp_path):
     weight, new_weight, path = torch.ones(4), torch.ones(4), tmp_path / "model.pt"
     torch.save({"a.x": weight, "a.y": weight.clone()}, path)

@@ -235,6 +235,21 @@ def test_module_is_serializable_and_transformable_after_a_call_on_zeros():
     assert not _has_any_global_hook()
 
 
+def test_calls_of_a_rank_with_an_additional_module_are_merged():
+    layer, logs = nn.Linear(4, 4), [InputLog(), InputLog()]
+    other_model = nn.ModuleDict({"meter": nn.Identity(), "encoder": copy.deepcopy(layer)})
+    for log, model in zip(logs, [nn.ModuleDict({"encoder": layer}), other_model], strict=True):
+        owners = dict.fromkeys(map(id, model.parameters()), "encoder")
+        log.observe_model(model, owners, ["encoder"])
+    other_model["encoder"](torch.ones(2, 4))
+    for log in logs:
+        log.close()
+
+    logs[0].merge_summaries([logs[1].summarize_calls()])
+
+    assert list(logs[0].blocks["encoder"].modules.values()) == [layer]
+
+
 def test_forward_pass_survives_the_end_of_another_loop():
     """The first hook stands for another thread, which closes its log during the call."""
     model, log = nn.Linear(4, 4), InputLog()

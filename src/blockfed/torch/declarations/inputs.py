@@ -105,11 +105,11 @@ class BlockCalls:
 
 
 class CallSummary(NamedTuple):
-    """One rank's `InputLog`, for the owner's. A module has its index in the model."""
+    """One rank's `InputLog`, for the owner's. A module has its path in the model."""
 
     observations: dict[str, tuple[frozenset[InputKind], list[str]]]  # by block, like the next
-    module_indexes: dict[str, list[int]]
-    example_digests: dict[tuple[int, int], int]  # of the fixed inputs, by module and argument
+    module_paths: dict[str, list[str]]
+    example_digests: dict[tuple[str, int], int]  # of the fixed inputs, by module and argument
     has_unrecorded_calls: bool
 
 
@@ -127,6 +127,7 @@ class InputLog:
         self.script_calls: dict[int, ScriptCalls] = {}  # by key
         self._module_calls: dict[int, BlockCalls | None] = {}  # by key; None for several blocks
         self._modules: dict[int, nn.Module] = {}  # by key
+        self._paths: dict[int, str] = {}  # by key
         self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
         self._compiled_calls: dict[object, tuple[int, Any, Any]] = {}  # one of each signature
         self._unread_arguments: dict[int, Tensor] = {}  # of a replay, by the ID of their base
@@ -178,6 +179,7 @@ class InputLog:
         self.blocks = defaultdict(partial(BlockCalls, on_change=self._on_change))
         self._module_calls, self._first_examples = {}, {}
         self._modules = {_get_key(module): module for module in model.modules()}
+        self._paths = {_get_key(module): path for path, module in model.named_modules()}
         self._index_modules(model, owners)
         self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
         self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
@@ -215,12 +217,12 @@ class InputLog:
         self.data_flow.record_graph(graph)
 
     def summarize_calls(self) -> CallSummary:
-        indexes = {key: index for index, key in enumerate(self._modules)}
+        paths = self._paths
         return CallSummary(
             {name: calls.list_observations() for name, calls in self.blocks.items()},
-            {name: [indexes[key] for key in calls.modules] for name, calls in self.blocks.items()},
+            {name: [paths[key] for key in calls.modules] for name, calls in self.blocks.items()},
             {
-                (indexes[key], index): xxhash.xxh3_64_intdigest(convert_to_array(x).tobytes())
+                (paths[key], index): xxhash.xxh3_64_intdigest(convert_to_array(x).tobytes())
                 for (key, index), x in self._first_examples.items()
             },
             self._has_unrecorded_step or self._has_seen_capture,
@@ -229,18 +231,20 @@ class InputLog:
     def merge_summaries(self, summaries: Sequence[CallSummary | None]) -> None:
         """Add the calls of every other rank, as if this one had made them. None is unknown."""
         self.has_unknown_ranks = None in summaries
-        keys, digests = list(self._modules), self.summarize_calls().example_digests
+        keys = {path: key for key, path in self._paths.items()}  # another rank may have more
+        digests = self.summarize_calls().example_digests
         for summary in filter(None, summaries):
             self._has_unrecorded_step |= summary.has_unrecorded_calls
             for name, (kinds, flags) in summary.observations.items():
                 calls = self.blocks[name]
                 calls.input_kinds |= kinds
                 vars(calls).update(dict.fromkeys(flags, True))
-                module_keys = (keys[index] for index in summary.module_indexes[name])
+                module_keys = (keys[path] for path in summary.module_paths[name] if path in keys)
                 calls.modules |= {key: self._modules[key] for key in module_keys}
             for argument, digest in summary.example_digests.items():
                 is_fixed = digests.setdefault(argument, digest) == digest
-                if not is_fixed and (entry_calls := self._module_calls[keys[argument[0]]]):
+                key = keys.get(argument[0])
+                if not is_fixed and key is not None and (entry_calls := self._module_calls[key]):
                     entry_calls.input_kinds.add(InputKind.DATA)
 
     def close(self) -> None:

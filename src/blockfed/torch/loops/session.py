@@ -305,7 +305,6 @@ class SiteSession:
         validate_process_group(self.binding.model, self._had_process_group)
         self.save_private_blocks(is_submitted=True)
         self.revert_check.verify(self.binding)
-        self._validate_buffers(base)
         update = build_update(
             self.binding,
             self.selector,
@@ -316,6 +315,7 @@ class SiteSession:
             self.frozen_blocks,
             progress_blocks,
         )
+        self._validate_buffers(base, update.selection.example_counts)
         if not self._lost_blocks:
             return update
         known_keys = _list_count_keys(self.client.get_schema(self.timeout))
@@ -335,8 +335,9 @@ class SiteSession:
         except (UpdateRefusedError, TooFewExamplesError) as error:
             logger.warning("the evaluation of version %d was refused: %s", version.number, error)
 
-    def _validate_buffers(self, base: Version) -> None:
-        if names := self.binding.find_changed_buffers(base.tensors, TensorKind.PARAMETER):
+    def _validate_buffers(self, base: Version, declared_blocks: Collection[str]) -> None:
+        names = self.binding.find_changed_buffers(base.tensors, TensorKind.PARAMETER)
+        if names := names & self.binding.get_tensors(declared_blocks).keys():
             raise ConfigurationError(
                 f"training changes the buffers {format_names(names)}, which the federation has as "
                 "parameters: the sum of their deltas could leave the sites' range, so nothing is "
