@@ -20,8 +20,15 @@ There the inputs are not visible, so the block is now left out, with a warning, 
 module order missed a model that registers its projection before its encoder, so any block of the modality now counts, unless the compiled
 graph shows another first layer with a gradient.
 
-**Cost.** No work in a step once every block has read data. Before that, a rank writes about four records for each block and round. Each snapshot
+A second independent test by a model found two ways in which that rule left out real training:
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A zero side input, in TorchScript or beside a compiled layer with weight normalization | The first layer that read data was unknown, so the first registered one decided. | Both graphs name every parameter from which a first layer's matrix is computed. Declaring for any unknown matrix with a gradient was rejected: a position table has one. |
+| A loop on rank 0 alone, which had a blank image while another rank had data | A nonzero placeholder trains its layer as data does. | The block is left out only if its first averaged gradient was a matrix of rank 1 in every step. The weight's change cannot show that, because it contains the momentum of earlier rounds. A placeholder that varies across positions may be declared. |
+
+**Cost.** On several ranks, a block with only fixed inputs has one gradient read in each step. No work in a step once every block has read data. Before that, a rank writes about four records for each block and round. Each snapshot
 and merge has one more broadcast. Without a compiled graph's data flow, as under FSDP2, a block whose first layer read zeros beside another input
 with data is left out of that round; its name in `example_counts` declares it.
 
-**Test.** `tests/torch_adapter/test_rank_equivalence.py`: seven kinds of rounds, two optimizers, both loops and compiled code, alone, under DDP and under FSDP2.
+**Test.** `tests/torch_adapter/test_rank_equivalence.py`: seven kinds of rounds, two optimizers, both loops and compiled code, alone, under DDP and under FSDP2. The later triggers are in `test_evidence.py`.

@@ -26,7 +26,13 @@
 evidence of training: `zero_grad` removes it, and a warm-up or a learning rate finder leaves one. A generator cannot tell `break` from an exception,
 so an exception inside `update_bn` after `submit` saves the partial statistics.
 
-**Cost.** In a held round without `resume_progress`, two reads of 256 elements of each tensor in each step, without a device synchronization. A program that rewrites
-most elements between steps, as with its own weight decay or normalization, must now call `resume_progress`. Releases up to 0.4.0 ignore the new metadata.
+**What failed.** The first rule summed every write, so it ended jobs with a wrapping Lookahead, manual weight decay or normalized rows, as a second
+independent test by a model found. The tests' own Lookahead writes inside `step`, where the check does not look. Tensors whose copies follow the restore are now skipped.
+A write is ignored for an element if it scaled a neighbor by the same factor, within 10% of 1, or shifted a neighbor with other progress by the same amount.
+A larger factor must count: an average from a start of zeros is an exact scaling. Counting only writes toward the start was rejected, because it would miss a copy that
+took more steps than the held round. The test also suspected `abs_()` for complex parameters, but `build_schema` refuses those unless they are constants.
+
+**Cost.** In a held round without `resume_progress`, two reads of 768 elements of each tensor in each step, without a device synchronization. A program that rewrites
+most elements between steps in another way, as with noise or an orthogonalization, must now call `resume_progress`. Releases up to 0.4.0 ignore the new metadata.
 
 **Test.** `tests/torch_adapter/test_replaced_training.py`, and the case `out_of_memory` in `test_device_transfers.py`.

@@ -23,5 +23,9 @@ still reveal one example if a trainer repeats its last logged value.
   nor the version counter. Ones now count as a reset, and raise even without a drift if the version has other scales and their layer has constants.
   Such a merge in a round that began with ones is not found: it equals a reload, and undoes no version.
 
+**What failed in the rule for iterates.** The first check took one changed element for a checkpoint, so clamping or pruning `z` raised, as a second independent test by a model
+found. Now most of one sample must change, apart from elements that are zero in the parameter too, and `unchecked_tensors` applies. A checkpoint that differs
+in under half of every sampled iterate is missed.
+
 **Cost.** With a frozen base, two reads of 32 elements of each trainable matrix in each step, in one operation each. With a schedule-free optimizer, two reads of 16 samples.
 Neither synchronizes a device. A site whose batches are smaller than its `min_example_count` reports no training metrics from a continuous loop, with a warning.

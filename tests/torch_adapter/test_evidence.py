@@ -1,6 +1,7 @@
 """Right counts keep real training. Wrong ones exclude a block, or raise on indirect evidence."""
 
 import copy
+import itertools
 from types import SimpleNamespace
 
 import pytest
@@ -206,6 +207,104 @@ def test_compiled_function_with_a_zero_side_input_raises_only_without_data(
     with pytest.raises(AmbiguousTrainingError, match="'xray' trained without a gradient"):
         declare_blocks(model, lambda: forward(torch.zeros(16, 8)))
     assert declare_blocks(model, lambda: forward(generate_batch())) == set(model)
+
+
+class SideInputEncoder(nn.Module):
+    """The layer of the optional input is registered first."""
+
+    def __init__(self):
+        super().__init__()
+        self.side, self.stem, self.output = (nn.Linear(8, 8) for _ in range(3))
+
+    def forward(self, signal, side):
+        return self.output(torch.tanh(self.stem(signal) + self.side(side)))
+
+
+class EncoderWithHead(nn.Module):
+    def __init__(self, encoder):
+        super().__init__()
+        self.xray, self.head = encoder, nn.Linear(8, 8)
+
+    def forward(self, signal, side):
+        return self.head(self.xray(signal, side))
+
+
+SIDE_INPUT_CONFIG = """
+name = "test"
+blocks = [
+    { name = "xray", tensors = ["xray.*"], modalities = ["xray"] },
+    { name = "head", tensors = ["head.*"] },
+]
+"""
+
+
+class MatrixProduct(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.matrix = nn.Parameter(torch.randn(8, 8))
+
+    def forward(self, batch):
+        return batch @ self.matrix
+
+
+@pytest.mark.parametrize("mode", ["compile", "trace"])
+@pytest.mark.parametrize("stem", ["linear", "weight_norm", "matrix_product"])
+def test_encoder_is_left_out_only_if_both_of_its_inputs_are_zero(selector, mode, stem):
+    encoder = SideInputEncoder()
+    if stem == "weight_norm":
+        nn.utils.parametrizations.weight_norm(encoder.stem)
+    elif stem == "matrix_product":
+        encoder.stem = MatrixProduct()
+    root = EncoderWithHead(encoder)
+    if mode == "trace":
+        forward = torch.jit.trace(root, (generate_batch(), generate_batch()))
+    else:
+        forward = torch.compile(root, backend="eager")
+
+    def run_round(has_signal, has_side_input):
+        def compute_outputs():
+            return forward(generate_batch() * has_signal, generate_batch() * has_side_input)
+
+        return observe_round(
+            forward, lambda x: run_steps(x, compute_outputs), SIDE_INPUT_CONFIG, selector=selector
+        )
+
+    assert run_round(True, True) == run_round(True, False) == {"xray", "head"}
+    assert run_round(False, False) == {"head"}
+
+
+@pytest.mark.parametrize("layer", ["linear", "convolution", "table"])
+def test_placeholder_is_left_out_unless_an_unknown_rank_has_data(
+    declare_blocks, monkeypatch, layer
+):
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
+    stem, generate_inputs = {
+        "linear": (nn.Linear(8, 8), generate_batch),
+        "convolution": (nn.Conv1d(3, 2, 3, padding=1), lambda: torch.randn(16, 3, 4)),
+        "table": (nn.Embedding(32, 4), lambda: torch.randint(32, (16, 2))),
+    }[layer]
+    encoder = nn.Sequential(stem, nn.Flatten(), nn.Tanh(), nn.Linear(8, 8))
+    model, remote_encoder = build_model("other", xray=encoder), copy.deepcopy(encoder)
+    placeholder = torch.full_like(generate_inputs(), 0 if layer == "table" else -2.1)
+
+    def run_round(has_data, remote_data_steps):
+        step_indexes = itertools.count()
+
+        def compute_outputs():
+            has_remote_data = next(step_indexes) in remote_data_steps
+            remote_inputs = generate_inputs() if has_remote_data else placeholder
+            remote_encoder(remote_inputs).square().mean().backward()
+            for local, remote in zip(
+                encoder.parameters(), remote_encoder.parameters(), strict=True
+            ):
+                local.grad, remote.grad = remote.grad, None
+            local_inputs = generate_inputs() if has_data else placeholder
+            return encoder(local_inputs) + model.other(generate_batch())
+
+        return declare_blocks(model, compute_outputs)
+
+    assert run_round(True, []) == run_round(False, [1]) == set(model)
+    assert run_round(False, []) == {"other"}
 
 
 def create_process_group_stub(rank_count):

@@ -18,6 +18,7 @@ from blockfed.torch.boundaries import private_history
 from blockfed.torch.boundaries.private_history import PrivateHistory
 from blockfed.torch.boundaries.storage import PrivateStore, save_tensors
 from blockfed.torch.loops.round_runner import RoundRunner
+from blockfed.torch.optim.weight_copies import link_average
 from tests.support import wait_until
 from tests.torch_adapter import step_model
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, train_steps
@@ -62,6 +63,68 @@ def test_values_from_the_round_start_do_not_replace_held_training(tmp_path, prog
         steps = run_two_rounds(tmp_path, model, train_model, is_resumed=is_resumed)
 
         assert steps["weight"] == {"average": 6, "copy": 6, "pull": 7.5}[program]
+
+
+CONSTRAINTS = {
+    "decay": lambda x: 0.95 * x,
+    "normalize_rows": nn.functional.normalize,
+    "normalize_columns": lambda x: nn.functional.normalize(x, dim=0),
+    "center": lambda x: x - x.mean(1, keepdim=True),
+}
+
+
+@pytest.mark.parametrize("edit", [*CONSTRAINTS, "lookahead", "linked_average"])
+def test_edit_without_a_stale_copy_continues_held_training(tmp_path, edit):
+    @torch.no_grad()
+    def train_model(is_held):
+        optimizer = torch.optim.SGD([model.weight], 1)
+        for index in range(4 if is_held else 40):
+            model.weight.grad = gradient
+            optimizer.step()
+            if edit in CONSTRAINTS:
+                model.weight.copy_(CONSTRAINTS[edit](model.weight))
+            elif edit == "lookahead" and index % 2:  # in a wrapper that shares `state`, as in timm
+                state = optimizer.state[model.weight]
+                slow_weight = state.setdefault("lookahead_slow_buff", model.weight.clone())
+                model.weight.copy_(slow_weight.lerp_(model.weight, 0.5))
+            average.weight.lerp_(model.weight, 0.1)
+        if edit == "linked_average":
+            model.load_state_dict(average.state_dict())
+        results.append(float(model.weight.mean() - start.mean()))
+
+    model, results = create_model(weight=(16, 16)), []
+    model.weight.data = CONSTRAINTS.get(edit, torch.clone)(model.weight.data)
+    start, average = model.weight.detach().clone(), copy.deepcopy(model)
+    gradient = -STEP_SIZE * (1 + start.sign() + torch.rand(16, 16))
+    if edit == "linked_average":
+        link_average(model, average)
+
+    steps = run_two_rounds(tmp_path, model, train_model)
+
+    assert steps["weight"] == pytest.approx(results[1] / STEP_SIZE, abs=0.1)
+
+
+@pytest.mark.parametrize("edit", ["clamp", "prune", "unchecked"])
+def test_constrained_iterate_is_sent(tmp_path, edit):
+    model, optimizer = create_trainer(1)
+    optimizer.train()
+    mask, start = torch.rand(16, 16) > 0.9, model.weight.detach().clone()
+    constrain = {
+        "clamp": lambda x: x.clamp_(-0.15, 0.15),
+        "prune": lambda x: x.mul_(mask),
+        "unchecked": lambda x: x.mul_(0.99),
+    }[edit]
+    options = {"unchecked_tensors": ["weight"] * (edit == "unchecked"), "timeout": TIMEOUT}
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        with join_continuously(model, federation.site_directory, COUNTS, **options) as site:
+            for _ in range(5):
+                take_weight_steps(model, optimizer, 1)
+                constrain(model.weight.data)
+                constrain(optimizer.state[model.weight]["z"])
+                site.finish_step()
+            expected_steps = (model.weight.detach() - start) / STEP_SIZE
+
+        assert_close(federation.commit_steps()["weight"], expected_steps, atol=0.01, rtol=0)
 
 
 def test_checkpoint_in_the_existing_iterates_raises(tmp_path):

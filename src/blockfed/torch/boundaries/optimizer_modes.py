@@ -40,6 +40,7 @@ class OptimizerModes:
 
     def __init__(self, model: nn.Module, boundary: Boundary) -> None:
         self.shared_paths: Collection[str] = ()  # of parameters; set it before a `record_load`
+        self.unchecked_paths: Collection[str] = ()  # whose iterates the program may edit
         self._model, self._boundary = model, boundary
         self._paths_by_id: dict[int, str] = {}  # of those parameters
         self._records: weakref.WeakKeyDictionary[Optimizer, _Record] = weakref.WeakKeyDictionary()
@@ -97,7 +98,10 @@ class OptimizerModes:
         if records and ranks and ranks.has_peers:
             results = ranks.gather_objects(results[0])
         if any(has_edit for _, has_edit in results):
-            raise _create_state_error()
+            raise _create_state_error(
+                ". If the program constrains a parameter's iterate 'z' on purpose, list that "
+                "parameter in unchecked_tensors"
+            )
         paths = {path for rank_paths, _ in results for path in rank_paths}
         if paths:
             raise ConfigurationError(
@@ -159,8 +163,8 @@ class OptimizerModes:
 
     def _sample_iterates(self, record: "_Record") -> None:
         if not record.iterates.has_samples:
-            pairs = self._select_iterates(record.switch.get_optimizer()).values()
-            record.iterates.select_samples(list(pairs))
+            pairs = self._select_iterates(record.switch.get_optimizer()).items()
+            record.iterates.select_samples([x for k, x in pairs if k not in self.unchecked_paths])
 
     def _select_iterates(self, optimizer: Optimizer) -> dict[str, tuple[Tensor, Tensor]]:
         """Return each shared parameter with its iterate, by its path."""
@@ -208,9 +212,9 @@ class _Record:
             self._state = optimizer.state
 
 
-def _create_state_error() -> ConfigurationError:
+def _create_state_error(suffix: str = "") -> ConfigurationError:
     return ConfigurationError(
         "a schedule-free optimizer has loaded its state after joining the federation, so its steps "
         "would move the weights back to that state and undo other sites' training; restore the "
-        "module, and call the optimizer's load_state_dict before joining"
+        f"module, and call the optimizer's load_state_dict before joining{suffix}"
     )

@@ -18,6 +18,7 @@ from blockfed.torch.declarations.evidence import (
     ReferenceReader,
     RoundEvidence,
 )
+from blockfed.torch.declarations.fixed_gradients import FixedGradients
 from blockfed.torch.declarations.gradients import GradientLog
 from blockfed.torch.declarations.inputs import CallSummary, InputLog
 from blockfed.torch.module.binding import ModelBinding
@@ -67,6 +68,7 @@ class BlockSelector:
     def __init__(self) -> None:
         self._gradient_log = GradientLog()
         self._input_log = InputLog()
+        self._fixed_gradients = FixedGradients(self._input_log)
         self._decaying_blocks: set[str] = set()
         self._confirmed_blocks: set[str] = set()  # trained without ambiguity in an earlier round
         self._reads_compiled_arguments = True  # until every changing block is confirmed
@@ -77,6 +79,7 @@ class BlockSelector:
         """Call this when the module equals the reference of the next `select_blocks`."""
         self._gradient_log.start_round(binding.model)
         self._input_log.start_round(binding)
+        self._fixed_gradients.start_round()
         self._input_log.reads_compiled_arguments = self._reads_compiled_arguments
         model, owners = binding.model, self._input_log.data_flow.owners
         self._tensors = dict((*model.named_parameters(), *model.named_buffers()))
@@ -109,7 +112,12 @@ class BlockSelector:
         Any change declares one of `explicit_blocks`.
         """
         evidence = RoundEvidence(
-            binding, read_reference, self._gradient_log, self._input_log, self._decaying_blocks
+            binding,
+            read_reference,
+            self._gradient_log,
+            self._input_log,
+            self._fixed_gradients,
+            self._decaying_blocks,
         )
         for config in binding.schema.blocks:
             has_gradient = self._input_log.blocks[config.name].has_gradient

@@ -11,6 +11,7 @@ from torch.nn.modules.conv import _ConvNd
 
 from blockfed.site.updates.block_changes import MIN_DECAY_BITS, BlockClassifier, Gradient
 from blockfed.site.updates.changes import ChangeKind
+from blockfed.torch.declarations.fixed_gradients import FixedGradients
 from blockfed.torch.declarations.gradients import GradientLog
 from blockfed.torch.declarations.inputs import InputKind, InputLog
 from blockfed.torch.declarations.script_flow import ScriptFlow
@@ -35,6 +36,7 @@ class RoundEvidence:
         read_reference: ReferenceReader,
         gradient_log: GradientLog,
         input_log: InputLog,
+        fixed_gradients: FixedGradients,
         decaying_blocks: Collection[str],
     ) -> None:
         def get_gradient(name: str) -> Gradient:
@@ -60,6 +62,7 @@ class RoundEvidence:
         )
         self._binding, self._read_reference = binding, read_reference
         self._gradient_log, self._input_log = gradient_log, input_log
+        self._fixed_gradients = fixed_gradients
         self._modalities = {block.name: block.modalities for block in binding.schema.blocks}
 
     def find_exclusion(self, block: str) -> str | None:
@@ -77,7 +80,8 @@ class RoundEvidence:
     def find_unobserved_zeros(self, block: str) -> str | None:
         """Decide by the gradients, which cover the calls of compiled code and of unknown ranks."""
         log = self._input_log
-        if log.has_unknown_ranks and (reason := self._find_local_placeholder(block)):
+        reason = self._find_local_placeholder(block) if log.has_unknown_ranks else None
+        if reason and not self._may_have_remote_data(block):
             return reason
         modality_blocks = map(self._list_modality_blocks, self._modalities[block])
         for blocks in (*modality_blocks, [block]) if self._modalities[block] else ():
@@ -154,6 +158,14 @@ class RoundEvidence:
         reason = self._find_fixed_input(block)
         return None if not reason or self._has_remote_data(block) else reason
 
+    def _may_have_remote_data(self, block: str) -> bool:
+        """Unlike zeros, a nonzero placeholder trains its layer as another rank's data would."""
+        blocks = self._list_related_blocks(block)
+        kinds = {kind for name in blocks for kind in self._input_log.blocks[name].input_kinds}
+        if kinds.isdisjoint({InputKind.ZERO_INDEXES, InputKind.PLACEHOLDER}):
+            return False
+        return not any(map(self._fixed_gradients.is_fixed, blocks))
+
     def _list_layer_weights(self, blocks: Collection[str]) -> list[tuple[str, nn.Module]]:
         """Return the name of each matrix `weight` in `blocks` with its layer, in module order."""
         names = {id(tensor): name for name, tensor in self._binding.get_tensors(blocks).items()}
@@ -170,19 +182,21 @@ class RoundEvidence:
     def _find_entry_without_gradient(self, blocks: Collection[str]) -> str | None:
         """Return one only if no table or other first layer of `blocks` may have read data."""
         log, tensors = self._gradient_log, self._binding.tensors
-        first_ids, zero_names = self._input_log.data_flow.first_weight_ids, set()
-        for name, layer in self._list_layer_weights(blocks):
-            if isinstance(layer, nn.Embedding | nn.EmbeddingBag):
-                return None
-            if log.get_gradient(tensors[name]) is Gradient.ZERO:
-                zero_names.add(name)
-            elif id(tensors[name]) in first_ids:
-                return None
-        if zero_names and log.step_count >= MIN_STEPS_WITHOUT_GRADIENT:
-            for names in map(self._list_entry_weights, blocks):
-                if names and zero_names.issuperset(names):
-                    return names[0]
-        return None
+        layers = self._list_layer_weights(blocks)
+        if any(isinstance(layer, nn.Embedding | nn.EmbeddingBag) for _, layer in layers):
+            return None
+        parameters = (name for block in blocks for name in self.classifier.list_parameters(block))
+        matrices = {name for name in parameters if tensors[name].ndim > 1}
+        zero_names = {x for x in matrices if log.get_gradient(tensors[x]) is Gradient.ZERO}
+        if not zero_names or log.step_count < MIN_STEPS_WITHOUT_GRADIENT:
+            return None
+        first_ids = self._input_log.data_flow.first_weight_ids.union(
+            *(flow.first_weight_ids for flow in self._script_flows)
+        )
+        if any(id(tensors[name]) in first_ids for name in matrices - zero_names):
+            return None
+        entries = map(self._list_entry_weights, blocks)
+        return next((names[0] for names in entries if names and zero_names.issuperset(names)), None)
 
     def _find_weight_with_fixed_input(self, block: str) -> str | None:
         entry_names = self._list_entry_weights(block)

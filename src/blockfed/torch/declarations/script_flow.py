@@ -63,6 +63,7 @@ class ScriptFlow:
         self.input_blocks: set[str] = set()  # with a layer that an argument reaches
         self.data_blocks: set[str] = set()  # combined with anything but a placeholder
         self.data_weight_ids: set[int] = set()  # of the entry layers that read data
+        self.first_weight_ids: set[int] = set()  # as in `DataFlow`
         graph: Any = calls.module.inlined_graph
         nodes, (root, *arguments) = list(_walk_nodes(graph)), graph.inputs()
         self._attributes: dict[int, Any] = {root.unique(): calls.module}  # by value ID
@@ -109,11 +110,23 @@ class ScriptFlow:
             self.data_blocks |= blocks
         if indexes and node.kind() in LAYERS:
             self.input_blocks |= blocks
+            if operands[0] & indexes and operands[0] <= indexes - {UNKNOWN} | {None}:
+                values = (x for x in node.inputs() if self._sources[x.unique()].isdisjoint(indexes))
+                self.first_weight_ids |= self._find_leaf_ids(list(values))
         if node.kind() not in PRODUCTS:
             return
         block = owners.get(weight_id := id(self._attributes.get(keys[1])))
         if block and operands[0] & data and operands[0].isdisjoint({block, UNKNOWN}):
             self.data_weight_ids.add(weight_id)
+
+    def _find_leaf_ids(self, values: list[Any]) -> set[int]:
+        """Return the IDs of the module's attributes from which `values` are computed."""
+        keys = {value.unique() for value in values}
+        for value in values:
+            inputs = [x for x in value.node().inputs() if x.unique() not in keys]
+            values += inputs
+            keys |= {x.unique() for x in inputs}
+        return {id(x) for key in keys for x in flatten_values(self._attributes.get(key))}
 
 
 def has_script_forward(module: nn.Module) -> bool:

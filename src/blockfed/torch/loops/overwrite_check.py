@@ -1,7 +1,8 @@
 """Finds the held parameters, or this rank's shards of them, that a program has overwritten.
 
 Without `resume_progress`, an average or a copy from the round's start lacks the held training. It
-changes most elements between two steps, unlike clipping or pruning. Only samples are read.
+changes most elements between two steps, unlike clipping or pruning, and each by its own amount,
+unlike weight decay, normalization or centering. Only samples are read.
 """
 
 import contextlib
@@ -13,8 +14,11 @@ from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
 
 from blockfed.torch.loops.reload_check import MIN_ELEMENT_COUNT
+from blockfed.torch.optim.optimizers import has_slow_weights
 from blockfed.torch.optim.step_counter import StepCounter
 from blockfed.torch.optim.steps import is_capturing_graph, list_parameters, observe_mode_switches
+from blockfed.torch.optim.weight_copies import find_linked_ids
+from blockfed.torch.stale_weights.constraint_edits import TOLERANCE
 from blockfed.torch.tensors.arrays import get_local_values
 
 SAMPLE_SIZE = 256  # the elements with the most progress
@@ -23,15 +27,43 @@ MAX_EDIT_RATIO = 0.1  # the sum of an element's edits, over its progress
 
 @dataclass
 class _Sample:
+    """Row 0 has the sampled elements, and rows 1 and 2 the next ones in their rows and columns."""
+
     parameter: Tensor
     indexes: Tensor
-    limits: Tensor
-    edits: Tensor  # their sum
+    progress: Tensor
+    edits: Tensor  # their sum, for row 0
     values: Tensor | None = None  # as of the last read
 
     def read_values(self) -> Tensor:
         values = get_local_values(self.parameter)
-        return values.take(self.indexes.to(values.device)).to(self.limits)
+        return values.take(self.indexes.to(values.device)).to(self.progress)
+
+    def record_edit(self) -> None:
+        """A return to the start can scale small values, and shifts those with equal progress."""
+        if self.values is None:
+            return
+        previous, self.values = self.values, self.read_values()
+        changes, ratios = self.values - previous, self.values / previous
+        is_scaled = (ratios[1:] - ratios[0]).abs() <= TOLERANCE
+        is_scaled &= (ratios[0] - 1).abs() < MAX_EDIT_RATIO
+        is_shifted = (changes[1:] - changes[0]).abs() <= TOLERANCE * previous.abs().amax(0)
+        is_shifted &= ~torch.isclose(self.progress[1:], self.progress[0], MAX_EDIT_RATIO, 0)
+        self.edits = self.edits + changes[0].masked_fill((is_scaled | is_shifted).any(0), 0)
+
+    @property
+    def is_overwritten(self) -> bool:
+        is_edited = self.edits.abs() > MAX_EDIT_RATIO * self.progress[0].abs()
+        return 2 * int(is_edited.count_nonzero()) > len(is_edited)
+
+
+def _add_neighbors(indexes: Tensor, shape: torch.Size) -> Tensor:
+    """A tensor with one row or column counts as one row."""
+    size = shape.numel()
+    width = size // shape[0] if 1 < shape[0] < size else size
+    row_neighbors = indexes - indexes % width + (indexes + 1) % width
+    column_neighbors = (indexes + width) % size if width < size else row_neighbors
+    return torch.stack([indexes, row_neighbors, column_neighbors])
 
 
 class OverwriteCheck:
@@ -43,30 +75,36 @@ class OverwriteCheck:
 
     def watch_tensors(self, starts: Mapping[str, Tensor]) -> None:
         """Call it once the parameters that had the values `starts` have their progress."""
+        linked_ids = find_linked_ids()  # their copies have the progress too
         for path, parameter in self._model.named_parameters():
             if path not in starts or not parameter.requires_grad:  # as a momentum encoder does not
                 continue
             values = get_local_values(parameter)
-            progress = (values.cpu() - starts[path].to(values.dtype)).abs_().flatten()
-            if (count := int(progress.count_nonzero())) and len(progress) >= MIN_ELEMENT_COUNT:
-                sizes, indexes = (
-                    x.to(values.device) for x in progress.topk(min(count, SAMPLE_SIZE))
-                )
-                limits = MAX_EDIT_RATIO * sizes.float()
-                self._samples[path] = sample = _Sample(parameter, indexes, limits, limits * 0)
+            if id(parameter) in linked_ids or values.numel() < MIN_ELEMENT_COUNT:
+                continue
+            progress = (values.cpu() - starts[path].to(values.dtype)).flatten()
+            if count := int(progress.count_nonzero()):
+                indexes = progress.abs().topk(min(count, SAMPLE_SIZE)).indices
+                indexes = _add_neighbors(indexes, values.shape)
+                dtype = torch.promote_types(values.dtype, torch.float32)
+                progress = progress[indexes].to(values.device, dtype)
+                sample = _Sample(parameter, indexes.to(values.device), progress, progress[0] * 0)
+                self._samples[path] = sample
                 sample.values = sample.read_values()
 
     def record_edits(self) -> None:
         """Whatever has changed since the last step is an edit. It synchronizes no device."""
         for sample in self._samples.values():
-            if sample.values is not None:
-                previous, sample.values = sample.values, sample.read_values()
-                sample.edits = sample.edits + (sample.values - previous)
+            sample.record_edit()
 
     def record_step(self, optimizer: Optimizer) -> None:
         if is_capturing_graph():  # its replays call no hook
             self.close()
         elif self._samples and (paths := self._counter.list_paths(optimizer)):
+            # Lookahead writes them after its inner step, and may create them only then.
+            self._samples = {
+                k: x for k, x in self._samples.items() if not has_slow_weights(x.parameter)
+            }
             ids = set(map(id, list_parameters(optimizer)))
             stepped = (path for path in paths if path in self._samples)
             self._master_paths |= {x for x in stepped if id(self._samples[x].parameter) not in ids}
@@ -90,11 +128,8 @@ class OverwriteCheck:
         return self.follow_write()
 
     def list_overwritten_paths(self) -> set[str]:
-        return {
-            path
-            for path, sample in self._samples.items()
-            if 2 * torch.count_nonzero(sample.limits < sample.edits.abs()) > len(sample.limits)
-        }
+        samples = (item for item in self._samples.items() if item[1].is_overwritten)
+        return {path for path, sample in samples if not has_slow_weights(sample.parameter)}
 
     def close(self) -> None:
         self._samples = {}

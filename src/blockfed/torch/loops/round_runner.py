@@ -93,7 +93,14 @@ class RoundRunner(Generic[Progress]):
             binding = self.progress.session.binding
             return find_frozen_layers(binding), find_private_paths(binding)
 
+        def find_unchecked_paths() -> set[str]:
+            session = self.progress.session
+            tensors, names = session.binding.tensors, session.revert_check.unchecked_names
+            ids = {id(tensors[name]) for name in names & tensors.keys()}
+            return {path for path, x in session.binding.model.named_parameters() if id(x) in ids}
+
         ranks.wait_on_owner(open_session)
+        self.modes.unchecked_paths = ranks.run_on_owner(find_unchecked_paths)
         frozen_paths, self.boundary.private_paths = ranks.run_on_owner(describe_module)
         self.boundary.frozen_paths = ranks.run_on_owner(
             lambda: find_frozen_base_paths(self.progress.session.binding)

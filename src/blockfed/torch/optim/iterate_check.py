@@ -1,4 +1,7 @@
-"""Finds a checkpoint that was copied into a schedule-free optimizer's existing iterates."""
+"""Finds a checkpoint that was copied into a schedule-free optimizer's existing iterates.
+
+It changes most elements of an iterate. Clamping changes few, and pruning zeroes the parameter too.
+"""
 
 import torch
 from torch import Tensor
@@ -10,6 +13,7 @@ from blockfed.torch.tensors.arrays import get_local_values
 
 TENSOR_COUNT = 16  # a checkpoint replaces every iterate, so the largest few suffice
 ELEMENT_COUNT = 251
+MIN_EDIT_COUNT = 8  # clamping may change all elements of a smaller tensor
 
 
 class IterateCheck:
@@ -38,17 +42,20 @@ class IterateCheck:
 
     def record_samples(self, optimizer: Optimizer) -> None:
         for sample, values in self._read_samples(optimizer):
-            sample.copy_(values)
+            sample.values.copy_(values)
 
     def compare_samples(self, optimizer: Optimizer) -> None:
         for sample, values in self._read_samples(optimizer):
-            is_equal = torch.isclose(sample, values.to(sample), 0, 0, equal_nan=True).all()
-            self._has_edit = is_equal.logical_not() | _move_flag(self._has_edit, sample)
+            is_equal = torch.isclose(sample.values, values.to(sample.values), 0, 0, equal_nan=True)
+            weights = sample.select_elements(get_local_values(sample.parameter))
+            edit_count = (~is_equal & ((values != 0) | (weights != 0))).count_nonzero()
+            has_edit = edit_count >= max(len(values) // 2 + 1, MIN_EDIT_COUNT)
+            self._has_edit = has_edit | _move_flag(self._has_edit, has_edit)
 
-    def _read_samples(self, optimizer: Optimizer) -> list[tuple[Tensor, Tensor]]:
+    def _read_samples(self, optimizer: Optimizer) -> list[tuple[WeightCopy, Tensor]]:
         states = ((x, optimizer.state.get(x.parameter, {})) for x in self._samples)
         return [
-            (sample.values, sample.select_elements(get_local_values(state["z"])))
+            (sample, sample.select_elements(get_local_values(state["z"])))
             for sample, state in states
             if "z" in state
         ]

@@ -62,6 +62,11 @@ def find_iterate(parameter: Tensor) -> Tensor | None:
     )
 
 
+def has_slow_weights(parameter: Tensor) -> bool:
+    states = (getattr(optimizer, "state", {}) for optimizer in _registry.list_optimizers())
+    return any(not SLOW_WEIGHT_KEYS.isdisjoint(state.get(parameter, ())) for state in states)
+
+
 def find_optimizer_copies(model: nn.Module, with_master_weights: bool) -> Iterator[WeightCopy]:
     parameters = {id(parameter): parameter for parameter in model.parameters()}
     _validate_deepspeed_layout(parameters.values())

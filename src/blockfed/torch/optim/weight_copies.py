@@ -151,6 +151,13 @@ def has_load_hook(model: nn.Module) -> bool:
     )
 
 
+def find_linked_ids() -> set[int]:
+    """Return the IDs of the tensors that a load hook or a linked average follows."""
+    modules = [module for module, hooks in list(_hooks.items()) if hooks]
+    tensors = [x for module in modules for x in module.parameters()]
+    return {*map(id, tensors), *(id(copy.parameter) for copy in _find_average_copies())}
+
+
 def _find_average_copies() -> Iterator[WeightCopy]:
     for module, averages in list(_averages.items()):
         tensors = _get_named_tensors(module)

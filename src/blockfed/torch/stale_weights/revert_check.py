@@ -76,7 +76,7 @@ class RevertCheck:
         self._initial_runs: dict[str, Tensor] = {}  # before the first load, by the sampler's key
         self._parameter_ids: set[int] = set()  # that train the module, as of the last load
         self._other_optimizer_ids: set[int] = set()  # that have started a step since then
-        self._unchecked_names: set[str] = set()
+        self.unchecked_names: set[str] = set()
         self._version_number = 0
         self._has_optimizer_step = False  # since the last `finish_step`
         observe_steps(self)
@@ -104,7 +104,7 @@ class RevertCheck:
                     f"the pattern {pattern!r} of unchecked_tensors matches none of the model's "
                     f"parameters, which are {format_names(names)}"
                 )
-            self._unchecked_names.update(matches)
+            self.unchecked_names.update(matches)
 
     @contextlib.contextmanager
     def record_load(self, binding: ModelBinding, version: Version) -> Iterator[None]:
@@ -247,7 +247,7 @@ class RevertCheck:
         self, binding: ModelBinding, blocks: Collection[str]
     ) -> dict[str, Tensor]:
         tensors = select_tensors(binding, blocks, TensorKind.PARAMETER)
-        return {k: x for k, x in tensors.items() if x.numel() and k not in self._unchecked_names}
+        return {k: x for k, x in tensors.items() if x.numel() and k not in self.unchecked_names}
 
     def _start_tensor_check(
         self,
