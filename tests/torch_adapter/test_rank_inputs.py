@@ -14,6 +14,7 @@ from torch.distributed.fsdp import fully_shard
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import (
+    AmbiguousTrainingError,
     join_continuously,
     join_federation,
     write_initial_model,
@@ -70,6 +71,31 @@ def run_rank(rank, directory, site_directories):
     os._exit(0)
 
 
+def submit_zeros(rank, directory, site_directories):
+    """The first site's input is visible, and the second site's encoder is compiled."""
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    mesh = init_device_mesh("cpu", (2,))
+    model = fully_shard(Model(), mesh=mesh)
+    with contextlib.closing(join_federation(model, site_directories[0], timeout=TIMEOUT)) as loop:
+        training_round = next(loop)
+        take_steps(model, has_slides=False)
+        training_round.submit(COUNTS)
+        assert training_round.declared_counts == {"report_encoder": 100}
+
+    model = Model().requires_grad_()
+    model.slide.compile(backend="eager")
+    fully_shard(model, mesh=mesh)
+    with contextlib.closing(join_federation(model, site_directories[1], timeout=TIMEOUT)) as loop:
+        training_round = next(loop)
+        take_steps(model, has_slides=False)
+        with pytest.raises(AmbiguousTrainingError, match="slide_encoder"):
+            training_round.submit(COUNTS)
+        take_steps(model, has_slides=rank == 1)
+        training_round.submit(COUNTS)
+    distributed.barrier()
+    os._exit(0)
+
+
 def exit_rank_early(rank, directory, site_directories, is_terminated, data_rank=1):
     distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
     model = nn.parallel.DistributedDataParallel(Model())
@@ -100,6 +126,10 @@ def commit_updates_of_ranks(directory, rank_function):
 
 def test_data_of_another_rank_is_declared_behind_a_frozen_layer(tmp_path):
     assert commit_updates_of_ranks(tmp_path, run_rank) == [100, 100]
+
+
+def test_zeros_on_all_ranks_are_left_out_or_raise_until_a_rank_has_data(tmp_path):
+    assert commit_updates_of_ranks(tmp_path, submit_zeros) == [None, 100]
 
 
 @pytest.mark.parametrize("is_terminated", [True, False])

@@ -3,15 +3,14 @@
 import gc
 import logging
 import weakref
-from unittest.mock import Mock
 
 import pytest
 import torch._dynamo  # noqa: F401  # its first import keeps the frames of its callers
-from torch import nn
+from torch import distributed, nn
 
 from blockfed.torch import join_federation
 from blockfed.torch.declarations.declaration import RecordScope
-from blockfed.torch.parallel.rank_records import RankRecorder
+from blockfed.torch.parallel.ranks import RankGroup
 from tests.support import wait_until
 from tests.torch_adapter.step_model import (
     COUNTS,
@@ -24,17 +23,21 @@ from tests.torch_adapter.step_model import (
 from tests.torch_adapter.test_continuous import join_site
 
 
-def test_rank_that_observes_inputs_has_no_reference_cycle(request):
+def test_rank_that_observes_inputs_has_no_reference_cycle(request, monkeypatch):
+    broadcasts = iter(["key_prefix", RecordScope(1, {"weight": "trunk"}, {"trunk"})])
+    monkeypatch.setattr(RankGroup, "_broadcast_object", lambda *_: next(broadcasts))
     request.addfinalizer(gc.enable)
     gc.disable()
-    recorder = RankRecorder(nn.Linear(2, 2), Mock(), is_owner=False, is_sharded=True)
-    recorder.start_record(RecordScope(1, {"weight": "trunk"}, {"trunk"}))
-    recorder.close()
-    reference = weakref.ref(recorder)
+    ranks = RankGroup(nn.Linear(2, 2))
+    ranks.is_owner, ranks._group = False, distributed.ProcessGroup(1, 2)
+    ranks.observe_inputs(lambda: None)
+    ranks.start_records()
+    ranks.close()
+    references = list(map(weakref.ref, (ranks, ranks._recorder, ranks._group)))
 
-    del recorder
+    del ranks
 
-    assert reference() is None
+    assert [reference() for reference in references] == [None] * 3
 
 
 @pytest.mark.parametrize("is_update_short", [False, True])

@@ -300,7 +300,8 @@ def run_rank(rank, directory, site_directory, is_sharded, ending):
 
     def run_edited_job():
         with enter_loop(model, site_directory, ending == "submit") as site:
-            take_weight_steps(model, optimizer, 1)  # before a step, `eval` would move nothing
+            if ending == "submit":  # before a round's first step, `eval` would move nothing
+                take_weight_steps(model, optimizer, 1)
             optimizer.eval()
             get_local_values(model.weight)[:rank] = 0
             if ending == "submit":
@@ -325,6 +326,35 @@ def test_ranks_read_the_mode_of_the_load(tmp_path, is_sharded, ending):
         torch.multiprocessing.spawn(run_rank, arguments, nprocs=2)
 
         assert torch.allclose(federation.commit_steps()["weight"], torch.tensor(5.5), atol=0.05)
+
+
+def edit_loaded_version(rank, directory, site_directory, is_sharded):
+    join_process_group(rank, directory)
+    model = create_model(weight=(16, 16), local=(16,))
+    if is_sharded:
+        fully_shard(model, mesh=distributed.init_device_mesh("cpu", (2,)))
+    optimizer = OPTIMIZERS["in_place"](model.parameters())
+    train_round(model, optimizer, 200)
+    optimizer.train()
+    with enter_round(model, site_directory) as training_round:
+        optimizer.eval()
+        if rank or not is_sharded:
+            get_local_values(model.weight)[-1] = 0
+        training_round.submit(COUNTS)
+    distributed.destroy_process_group()
+
+
+@pytest.mark.parametrize("is_sharded", [True, False])
+def test_ranks_send_an_edit_after_eval_of_a_loaded_version_whole(tmp_path, is_sharded):
+    """Before a step, `eval` moves nothing, so `train` cannot undo a part of the edit."""
+    model = create_trainer(0)[0]
+    expected_steps = torch.zeros(16, 16)
+    expected_steps[-1] = -model.weight.detach()[-1] / STEP_SIZE
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as federation:
+        arguments = tmp_path, federation.site_directory, is_sharded
+        torch.multiprocessing.spawn(edit_loaded_version, arguments, nprocs=2)
+
+        assert_close(federation.commit_steps()["weight"], expected_steps, atol=1e-3, rtol=0)
 
 
 @pytest.mark.parametrize("extra_step_count", [0, 3])

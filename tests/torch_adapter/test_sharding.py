@@ -1,5 +1,6 @@
 """FSDP2 on two CPU ranks."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -17,7 +18,14 @@ from torch.testing import assert_close
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch import join_federation, write_initial_model
 from blockfed.torch.parallel import exit_barrier
-from tests.torch_adapter.models import SHARED_BLOCKS, MultimodalModel, make_inputs, train_model
+from tests.torch_adapter.models import (
+    SHARED_BLOCKS,
+    XRAY_BLOCKS,
+    MultimodalModel,
+    make_inputs,
+    train_model,
+)
+from tests.torch_adapter.test_continuous_processes import join_process_group
 from tests.torch_adapter.test_federation import (
     COUNTS,
     TIMEOUT,
@@ -118,6 +126,30 @@ def test_two_ranks_load_train_and_submit_a_sharded_module(cluster, enroll_site, 
         load_file(site_directory / "private.safetensors"),
         select_floats(states[0]["interrupted"], "heads.local"),
     )
+
+
+def submit_placeholder(rank, directory, site_directory):
+    torch.manual_seed(rank)
+    join_process_group(rank, directory)
+    model, mesh = MultimodalModel(), init_device_mesh("cpu", (RANK_COUNT,))
+    for module in (*model.encoders.values(), model):
+        fully_shard(module, mesh=mesh)
+    with contextlib.closing(join_federation(model, site_directory, timeout=TIMEOUT)) as loop:
+        training_round = next(loop)
+        train_model(model, {**make_inputs(), "xray": torch.full((16, 4), -2.1)})
+        training_round.submit(COUNTS)
+        assert training_round.declared_counts.keys() == SHARED_BLOCKS - XRAY_BLOCKS
+    distributed.barrier()
+    os._exit(0)
+
+
+def test_sharded_encoder_of_a_nonzero_placeholder_is_not_declared(cluster, enroll_site, tmp_path):
+    site_directory = enroll_site()
+
+    torch.multiprocessing.spawn(submit_placeholder, (tmp_path, site_directory), RANK_COUNT)
+
+    record = cluster.operator.get_record(cluster.close_round(TIMEOUT))
+    assert [set(x.example_counts) for x in record.ledger.updates] == [SHARED_BLOCKS - XRAY_BLOCKS]
 
 
 if __name__ == "__main__":
