@@ -13,3 +13,6 @@
 **Cost.** One more poll of etcd by each replica, twice a second.
 
 **Test.** `tests/control/test_restore.py`, `tests/control/test_backup.py`, `tests/operations/test_named_operators.py`.
+
+A later test showed that a corrupt copy of the charges, and a missing `earlier-backups.json`, were still silent. Both
+now get the warning of their neighbors.

@@ -19,3 +19,6 @@ block that the site lacks, and would have had the whole update refused.
 **What failed.** The first fix missed an added modality, with which `blockfed submit` declares one more block. After a
 refusal as a second update from that base, the command now tries the earlier update's blocks. Trying those first could
 silently omit a block from new content.
+
+That fallback first applied to any further block, so a second stage of training from one base ended with status 0. It
+now applies only to blocks with a modality, and names them.

@@ -21,3 +21,7 @@ first update, and stopped a healthy trial; a round now counts only after a new u
 `torchrun` have their own sessions and survived; the shell now also kills each process with the job's ID in its
 environment. And a read-only job waited for ever after the others had succeeded; the trial now finishes the study for
 it.
+
+A third test found that this also finished a study whose training jobs had all crashed, so that the corrected script
+trained nothing; the trial now stops instead. And a job's prompt on the terminal stopped the shell with its group.
+**Still open:** a job that never sends an update looks like a slow one, so a trial below K beside it does not end.

@@ -19,10 +19,10 @@ from tests.support import run_blockfed, wait_until
 
 COUNTS = {"fusion": 100, "encoder.xray": 100}
 LATE_THREAD_PROGRAM = """
-import atexit, sys, threading
+import atexit, contextlib, sys, threading
 from concurrent.futures import ThreadPoolExecutor
 
-if sys.argv[2] == "atexit":  # it runs after the client's own handler
+if "atexit" in sys.argv[2]:  # it runs after the client's own handler
     atexit.register(lambda: train_round())
 from blockfed import Client
 from blockfed.site.submission.persistence import UpdatePersister
@@ -34,7 +34,13 @@ async def persist_update(self, original=UpdatePersister.persist_update):
 def train_round():
     has_hook_run.wait()
     base = client.fetch_version()
-    client.submit_update(base, {k: x + 1 for k, x in base.tensors.items()}, {"fusion": 1})
+    update = base, {k: x + 1 for k, x in base.tensors.items()}, {"fusion": 1}
+    if sys.argv[2] != "atexit_wait":
+        return client.submit_update(*update)
+    submission = client.start_update(*update)
+    client.run_coroutine(submission._update.wait_until_accepted(), None)
+    with contextlib.suppress(TimeoutError):
+        submission.wait(0)
 
 def join_other_threads():
     train_round()
@@ -123,6 +129,22 @@ def test_repeated_command_after_a_change_of_modalities_prints_the_outcome(
     result = run_blockfed("submit", *arguments, check=True)
 
     assert f"Version {number} counted" in result.stdout
+    assert ("'encoder.xray' do not count" in result.stderr) == bool(new_modalities)
+
+
+def test_second_command_that_adds_a_block_without_a_modality_is_refused(federation, tmp_path):
+    (client,) = federation.add_clients(1)
+    base_path, path = tmp_path / "base.safetensors", tmp_path / "trained.safetensors"
+    run_blockfed("fetch", client.directory, "-o", base_path, check=True)
+    base = client.fetch_version(timeout=TIMEOUT)
+    save_file(add_noise(base, 0), path)
+    submission = client.submit_update(base, load_file(path), {"encoder.xray": 100}, timeout=TIMEOUT)
+    federation.close_round()
+    submission.wait(TIMEOUT)
+
+    result = run_blockfed("submit", client.directory, path, "--base", base_path, "--count=xray=100")
+
+    assert "duplicate_update" in result.stderr
 
 
 def test_timeout_during_the_choice_of_an_encoding_keeps_the_update(
@@ -161,7 +183,7 @@ def test_update_from_a_retained_version_uses_the_current_settings(federation, ch
     assert sorted(submission.wait(TIMEOUT).held_blocks) == sorted(COUNTS)
 
 
-@pytest.mark.parametrize("mode", ["thread", "executor", "atexit"])
+@pytest.mark.parametrize("mode", ["thread", "executor", "atexit", "atexit_wait"])
 def test_exit_persists_the_update_of_a_thread_that_outlives_the_main_one(federation, mode):
     command = [sys.executable, "-c", LATE_THREAD_PROGRAM, federation.enroll_site([]), mode]
 

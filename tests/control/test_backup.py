@@ -43,6 +43,15 @@ def test_backup_replaces_corrupt_metadata_and_keeps_the_complete_versions(operat
     assert read_earlier_backups(tmp_path).numbers == {0}
 
 
+def test_backup_detects_the_loss_of_the_earlier_backups(operator, tmp_path, caplog):
+    write_backup(operator, tmp_path, TIMEOUT_SECONDS)
+    (tmp_path / "earlier-backups.json").unlink()
+
+    write_backup(operator, tmp_path, TIMEOUT_SECONDS)
+
+    assert "every complete version" in caplog.text
+
+
 def test_backup_detects_a_changed_digit_in_the_earlier_backups(operator, tmp_path, caplog):
     for _ in range(2):
         write_backup(operator, tmp_path, TIMEOUT_SECONDS)

@@ -211,6 +211,14 @@ def test_snapshot_with_a_flipped_bit_is_refused(incident):
         incident.restore()
 
 
+def test_restore_names_a_survivor_without_the_charges_of_the_open_round(incident, caplog):
+    (incident.survivor / "budgets.json").write_text("{}")
+
+    incident.restore()
+
+    assert "no intact copy of etcd's budgets" in caplog.text
+
+
 def test_survivor_without_a_version_is_refused(incident):
     for path in incident.survivor.glob("versions/*"):
         path.unlink()

@@ -12,7 +12,7 @@ import psutil
 import pytest
 
 from blockfed.cli import trial as trial_command
-from blockfed.errors import EXPECTED_ERROR_STATUS
+from blockfed.errors import EXPECTED_ERROR_STATUS, BlockfedError
 from blockfed.testing import LocalCluster
 from blockfed.testing import trial as trial_module
 from tests.control.harness import run_command, write_federation_files
@@ -162,7 +162,40 @@ def test_rounds_before_the_first_update_of_a_slow_job_are_not_idle():
     assert trial._idle_numbers == []
 
 
-@pytest.mark.parametrize("exit_status", [None, 0, 1])
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may only be slow")
+def test_trial_ends_beside_a_job_that_never_sends_an_update():
+    trial = build_trial(active=None, silent=None)
+
+    def run_rounds():
+        for number in range(1, 1000):
+            trial._last_rounds = {"active": number, "silent": 0}
+            status = SimpleNamespace(is_finished=False, latest=SimpleNamespace(number=number))
+            trial._count_idle_round(status, is_idle=True)
+
+    with pytest.raises(BlockfedError):
+        run_rounds()
+
+
+def test_study_stays_open_if_only_read_only_jobs_remain_after_a_failure(monkeypatch):
+    monkeypatch.setattr(trial_module, "READER_GRACE_SECONDS", -1)
+    trial = build_trial(trainer=1, reader=None)
+
+    with pytest.raises(BlockfedError, match="failed at 'trainer'"):
+        trial._finish_for_readers(SimpleNamespace(is_finished=False, is_paused=False))
+
+
+def test_job_that_has_stopped_its_process_group_is_killed(tmp_path):
+    job = trial_module.SiteJob(tmp_path, False, ["/bin/sh", "-c", "kill -STOP 0"])
+    job.start_process(thread_count=1)
+    watchdog = psutil.Process(job._watchdog.pid)
+    wait_until(lambda: watchdog.status() == psutil.STATUS_STOPPED, TIMEOUT)
+
+    job.kill_process()
+
+    assert not is_running(watchdog)
+
+
+@pytest.mark.parametrize("exit_status", [None, 0])
 def test_study_finishes_once_only_read_only_jobs_remain(monkeypatch, exit_status):
     monkeypatch.setattr(trial_module, "READER_GRACE_SECONDS", -1)
     operator = Mock()

@@ -174,7 +174,8 @@ def test_lost_versions_suspend_the_service_until_an_operator_accepts(tmp_path, w
 
         with pytest.raises(TimeoutError, match="a witness proves that version 3"):
             fetch_trunk_value(sites[0] if witness_role == "site" else reader, timeout=10)
-        assert re.search(f"{witness_role}/.* proves that version 3", read_health(cluster))
+        pattern = f"{witness_role}/.* proves that version 3"
+        wait_until(lambda: re.search(pattern, read_health(cluster)), 30)
         erase_worker(worker)  # the suspension needs no witness once it is stored
         for node in (worker, replica):
             node.kill()

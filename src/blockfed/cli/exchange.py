@@ -22,7 +22,7 @@ from blockfed.cli.output import (
 from blockfed.client.version_cache import Version
 from blockfed.client.version_file import write_version_file
 from blockfed.errors import BlockfedError
-from blockfed.model.schema import Schema
+from blockfed.model.schema import Schema, format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.site.client import Client
 from blockfed.site.dry_run import DryRun
@@ -208,9 +208,14 @@ def submit_update(
             if error.reason not in RETRY_REASONS or not set() < sent_blocks < counts.keys():
                 raise
             # It may be the retry of an update that omitted a block which the site has since gained.
+            new_blocks, blocks = counts.keys() - sent_blocks, client.get_schema(timeout).blocks
+            if not all(block.modalities for block in blocks if block.name in new_blocks):
+                raise
             arguments["example_counts"] = {b: n for b, n in counts.items() if b in sent_blocks}
             arguments["buffer_only_blocks"] = sent_blocks & set(arguments["buffer_only_blocks"])
             outcome = client.submit_update(**arguments, **options).wait(timeout)
+            message = f"Blocks {format_names(new_blocks)} do not count: the site's earlier update"
+            typer.echo(f"{message} from version {version.number} lacks them.", err=True)
         frozen_blocks = sorted(client.get_frozen_blocks(timeout).union(outcome.frozen_blocks))
     if as_json:
         declaration = {

@@ -76,9 +76,13 @@ class Submission:
 
     def wait(self, timeout: float | None = None) -> Outcome:
         """Return how the update was counted, or raise `UpdateRefusedError`."""
-        return self.get_outcome() or self._session.run_coroutine(
-            self._update.wait_until_committed(), timeout
-        )
+        try:
+            return self.get_outcome() or self._session.run_coroutine(
+                self._update.wait_until_committed(), timeout
+            )
+        except TimeoutError:
+            self._session._persist_during_exit()
+            raise
 
 
 class Client(SiteReader):

@@ -2,6 +2,7 @@
 
 import os
 import secrets
+import signal
 import subprocess
 import time
 from collections.abc import Callable, Sequence
@@ -28,7 +29,7 @@ READER_GRACE_SECONDS = 10  # for read-only jobs to end by themselves, after the 
 # Any end of this process ends the script's input. It then kills its process group, and each process
 # that has inherited the job's ID, such as a rank of torchrun in its own session.
 WATCHDOG_SCRIPT = """
-trap '' HUP INT TERM
+trap '' HUP INT TERM TSTP TTIN TTOU
 read line
 kill -KILL $(grep -lsxzF "$1" /proc/[0-9]*/environ | cut -d/ -f3) 0
 """
@@ -90,6 +91,7 @@ class SiteJob:
     def kill_process(self) -> None:
         """Also end the script's children, such as its data loaders."""
         if self._process:
+            self._watchdog.send_signal(signal.SIGCONT)  # the job may have stopped its group
             self._watchdog.communicate()
             self._process.kill()
             self._process.wait()
@@ -139,7 +141,9 @@ class Trial:
         """Return the cluster's status once every job has ended by itself, and its update counts."""
         status = self._operator.get_status(CALL_TIMEOUT_SECONDS)
         self._report(f"Running each site's job, with logs such as {self._jobs[0].log_path}")
-        if not any(status.settings.stopping.model_dump().values()):
+        if status.is_finished:
+            self._report("The study is finished, so no job trains; see `blockfed study resume`.")
+        elif not any(status.settings.stopping.model_dump().values()):
             self._report(
                 "[stopping] has no limit; `blockfed study finish` or Ctrl-C ends the trial."
             )
@@ -184,6 +188,13 @@ class Trial:
         if self._list_remaining_trainers() or status.is_paused or not (is_waiting and has_trainers):
             self._trained_at = time.monotonic()
         elif time.monotonic() - self._trained_at > READER_GRACE_SECONDS:
+            if names := [
+                job.name for job in self._jobs if job.exit_status and not job.is_read_only
+            ]:
+                raise BlockfedError(  # the study stays open for the corrected script
+                    f"the trial is stopped, because it failed at {format_names(names)}, and only "
+                    "read-only jobs remain"
+                )
             self._report("Only read-only jobs remain, so the study finishes.")
             self._operator.finish_study(CALL_TIMEOUT_SECONDS)
             self._trained_at = time.monotonic()

@@ -36,10 +36,8 @@ def read_earlier_backups(directory: Path) -> EarlierBackups:
     """If the file is corrupt, every version whose chunks are present counts as one backup."""
     path = directory / EARLIER_BACKUPS_FILE_NAME
     try:
-        if not path.exists():
-            return EarlierBackups()
         _verify_earlier_backups(directory)
-        return read_record(path, EarlierBackups)
+        return read_record(path, EarlierBackups) if path.exists() else EarlierBackups()
     except ConfigurationError as error:
         logger.warning("%s; every complete version in %s is kept", error, directory)
     backup = VersionDirectory(directory, is_read_only=True)
@@ -54,8 +52,8 @@ def _verify_earlier_backups(directory: Path) -> None:
     if (directory / SNAPSHOT_FILE_NAME).exists():
         value = read_snapshot(directory).values.get(EARLIER_BACKUPS_DIGEST_KEY)
         path = directory / EARLIER_BACKUPS_FILE_NAME
-        if value is not None and compute_digest(path.read_bytes()) not in value:
-            raise ConfigurationError(f"{path} does not match its digest")
+        if value is not None and not (path.exists() and compute_digest(path.read_bytes()) in value):
+            raise ConfigurationError(f"{path} is missing, or does not match its digest")
 
 
 def write_snapshot(directory: Path, snapshot: Snapshot) -> None:

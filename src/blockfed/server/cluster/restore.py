@@ -28,6 +28,7 @@ from blockfed.server.cluster.restore_actions import ActionReplay
 from blockfed.server.cluster.restore_pending import (
     list_pending_reports,
     read_pending_actions,
+    read_survivor_copy,
     select_newer_statistics,
 )
 from blockfed.server.cluster.restore_source import RestoreSource
@@ -45,7 +46,6 @@ from blockfed.server.coordinator.state.observations import select_lost_workers
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.identity import write_restored_identity
 from blockfed.server.replica.charges import StoredCharges, read_charges
-from blockfed.server.replica.etcd_copies import read_prefix_copy
 from blockfed.server.replica.maintenance_api import RESTORE_POINT_FILE_NAME
 from blockfed.server.replica.retained_versions import (
     RETAINED_VERSIONS_FILE_NAME,
@@ -218,8 +218,8 @@ def _merge_charges(
 ) -> dict[str, str]:
     """Return the privacy charges of the backup's `values` and of the survivor, by key."""
     stored = read_charges(survivor_directory) if survivor_directory else StoredCharges()
-    open_values = survivor_directory and read_prefix_copy(survivor_directory, BUDGET_PREFIX)
-    for source in (open_values or {}, values):  # the former has those since the last commit
+    open_values = read_survivor_copy(survivor_directory, BUDGET_PREFIX)
+    for source in (open_values, values):  # the former has those since the last commit
         new = {key: Charges.decode(v) for key, v in source.items() if key.startswith(BUDGET_PREFIX)}
         stored = stored.replace(values=stored.merge_values(new))
     charges = stored.values

@@ -57,7 +57,7 @@ def select_newer_statistics(
     def get_time(value: str | None) -> int:
         return SiteStatistics.decode(value).reported_at if value else 0
 
-    copied_values = _read_copy(survivor_directory, STATISTICS_PREFIX)
+    copied_values = read_survivor_copy(survivor_directory, STATISTICS_PREFIX)
     return {k: v for k, v in copied_values.items() if get_time(v) >= get_time(values.get(k))}
 
 
@@ -65,12 +65,12 @@ def _read_round_values(
     survivor_directory: Path | None, prefix: str, restored: VersionRecord
 ) -> list[tuple[int, str]]:
     """Return each value with its round's number. The ledgers have those of earlier rounds."""
-    items = _read_copy(survivor_directory, prefix).items()
+    items = read_survivor_copy(survivor_directory, prefix).items()
     values = ((int(key.split("/")[1]), value) for key, value in items)
     return [(number, value) for number, value in values if number >= restored.manifest.number]
 
 
-def _read_copy(survivor_directory: Path | None, prefix: str) -> dict[str, str]:
+def read_survivor_copy(survivor_directory: Path | None, prefix: str) -> dict[str, str]:
     if survivor_directory is None:
         return {}
     if (values := read_prefix_copy(survivor_directory, prefix)) is None:
