@@ -12,7 +12,7 @@ A site that was large only in a rare block held that block's first round. A refu
 
 | Reference | Now |
 |---|---|
-| Norms | The newest rounds with three sites lower the median. They raise it if they and half of the active sites, those of the last four rounds, exceed its limit. |
+| Norms | The newest rounds with three sites lower the median. They raise it if they and half of the active sites, those of the last four rounds (S + 1 above 300 medians), exceed its limit. |
 | Counts, with steps | 9 times the larger of the others' total and the count that the steps explain. Refusals keep the former limit, or inflated steps would escape. |
 | Samples | Those of sites that are no longer enrolled are omitted at once. |
 | A first round's counts | One within 9 times the median of all the round's sites holds nothing. |
@@ -20,7 +20,8 @@ A site that was large only in a rare block held that block's first round. A refu
 | `norm_histories 20000 300` | Honest updates refused | Versions with a fault | Of a minority |
 |---|---|---|---|
 | Before | 1,078 | 480 | 81 |
-| **Now** | 1,072 | 524 | 80 |
+| **Now** | 1,072 | 512 | 80 |
+| With every site absent after four missed rounds | 1,072 | 524 | 80 |
 | With every site absent after one missed round | 1,077 | 537 | 80 |
 | With refused faults among the newest samples | 1,051 | 536 | 79 |
 | The newest samples alone | 930 | 663 | 91 |
@@ -39,8 +40,19 @@ A second independent test, by a model, found three regressions in the first vers
 Requiring growth at all active sites refused a restart at three of six for four rounds. Counting a site's own sample at any age raised the held honest contributions
 of 40 histories from 56 to 66, above their bound, because a refused fault then excuses its repetition.
 
+A third independent test, by a model, found that two of them remained beside sites that submit in every fifth round:
+
+| Regression | Cause | Now |
+|---|---|---|
+| Four sites with 1,500 steps were refused beside three with 5. | Their steps counted as inflated against the newest sites' median. | The bound on steps comes from the median of all sites, if that is higher. |
+| A 1,000-fold fault at three sites of ten was committed, or held every round of the others. | Four missed rounds made the other seven absent. | A growth that would hold a round, above 300 medians, must include half of the sites of the last S + 1 rounds. |
+
+S + 1 rounds for every growth would refuse a 200-fold restart beside departed sites for 13 rounds instead of 4. Two tests required that a 1,000-fold growth at three sites of ten
+passes after four missed rounds, which is the same history as that fault. They now require that of a 300-fold growth, and S + 1 rounds of a 1,000-fold one.
+
 **Cost.** A lasting fault of half of the active sites, if no other is among the newest, looks like a restart, and passes after 1 round instead of 25.
-A site that misses four rounds looks absent: a fault of all the others then passes, and a norm over 100 times theirs needs step counts.
+A site that misses four rounds looks absent: a fault of all the others then passes if it is up to 300-fold, and a norm over 100 times theirs needs step counts.
+A larger fault passes after S + 1 missed rounds, and an honest growth of that size is refused for as long after most sites have left.
 With step counts, each site has its own count limit, so a site whose count jumps can outweigh an already limited, larger one for a round.
 An honest site with over 90% of a block's examples, and no more
 steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.

@@ -5,6 +5,7 @@ import json
 import pytest
 
 from blockfed.aggregation.norm_guard import ACTIVE_ROUND_COUNT
+from blockfed.model.config import RoundConfig
 from blockfed.model.ledger import Ledger, Quantity
 from blockfed.server.coordinator.rules.guard_samples import SAMPLE_LIFETIME_ROUNDS
 from tests.coordinator.norm_histories import GuardedBlock, check_histories
@@ -18,6 +19,10 @@ from tests.coordinator.test_guard import (
     create_updates,
     run_round,
 )
+
+MAX_PERIOD = RoundConfig().max_staleness + 1  # in rounds, of a site whose updates are not stale
+# A growth factor, and the number of rounds for which a site that misses them prevents it.
+GROWTH_CASES = [(300, ACTIVE_ROUND_COUNT), (1000, MAX_PERIOD)]
 
 
 def create_block(min_contributors=3):
@@ -102,11 +107,14 @@ def test_sudden_growth_of_one_site_is_accepted_once_the_absent_sites_have_expire
 
 
 @pytest.mark.parametrize("site_count", [3, 4, 10])
-def test_sudden_growth_of_all_active_sites_is_refused_for_one_round(site_count):
+@pytest.mark.parametrize(("factor", "round_count"), GROWTH_CASES)
+def test_sudden_growth_of_all_active_sites_is_refused_for_one_round(
+    site_count, factor, round_count
+):
     block = create_block()
-    block.commit_rounds([1] * site_count, ACTIVE_ROUND_COUNT - 1)
+    block.commit_rounds([1] * site_count, round_count - 1)
 
-    results = block.commit_rounds([1000] * site_count, 2)
+    results = block.commit_rounds([factor] * site_count, 2)
 
     assert results == [dict.fromkeys(range(site_count), NORM), {}]
 
@@ -115,18 +123,23 @@ def test_sudden_growth_of_half_of_the_sites_is_refused_for_one_round():
     assert create_block().commit_rounds([1000] * 5, 2) == [dict.fromkeys(range(5), NORM), {}]
 
 
-def test_sudden_growth_is_accepted_once_the_other_sites_are_inactive():
-    results = create_block().commit_rounds([1000] * 3, 5)
+@pytest.mark.parametrize(("factor", "round_count"), GROWTH_CASES)
+def test_sudden_growth_is_accepted_once_the_other_sites_are_inactive(factor, round_count):
+    results = create_block().commit_rounds([factor] * 3, round_count + 1)
 
-    assert results == [dict.fromkeys(range(3), NORM)] * 4 + [{}]
+    assert results == [dict.fromkeys(range(3), NORM)] * round_count + [{}]
 
 
 @pytest.mark.parametrize(
-    "period",
-    [2, 3, 4, pytest.param(5, marks=pytest.mark.xfail(strict=True, reason="they look absent"))],
+    ("factor", "period"),
+    [
+        *((1000, period) for period in (2, 3, 4, 5, 6, MAX_PERIOD)),
+        (200, 4),
+        pytest.param(200, 5, marks=pytest.mark.xfail(strict=True, reason="they look absent")),
+    ],
 )
-def test_fault_of_three_fast_sites_stays_refused_beside_slow_sites(period):
-    rounds = [[1000] * 3 + [1] * 7 * (index % period == 0) for index in range(1, 3 * period)]
+def test_fault_of_three_fast_sites_stays_refused_beside_slow_sites(factor, period):
+    rounds = [[factor] * 3 + [1] * 7 * (index % period == 0) for index in range(1, 3 * period)]
     block = create_block()
 
     for norms in rounds:
@@ -160,6 +173,23 @@ def test_slow_sites_with_large_norms_are_accepted(period, has_steps, fast_site_c
         assert results == {}
 
 
+@pytest.mark.parametrize("period", [5, MAX_PERIOD])
+def test_step_count_that_is_ordinary_among_all_sites_is_not_inflated(period):
+    """The slow sites have 300 times the fast sites' steps, and 100 times their examples."""
+    updates = [
+        create_update(str(index), count, norm=step_count, step_count=step_count)
+        for index, (count, step_count) in enumerate([(80, 5)] * 3 + [(8000, 1500)] * 4)
+    ]
+    sites, ledger = create_sites(update.site for update in updates), None
+
+    for index in range(2 * period):
+        results, ledger = run_round(updates[:3] if index % period else updates, sites, ledger)
+        assert results == {}
+
+    faulty_update = create_update("6", 8000, norm=1000 * 1500, step_count=1500)
+    assert run_round([*updates[:6], faulty_update], sites, ledger)[0] == {"6": NORM}
+
+
 @pytest.mark.parametrize("site", ["site-0", "new"])
 def test_count_limit_includes_the_sample_of_another_large_site(site):
     updates = [*create_updates(3, step_count=100), create_update("large", 26_000, step_count=100)]
@@ -179,7 +209,9 @@ def test_restart_of_a_schedule_gets_no_site_refused():
     strict=True, raises=AssertionError, reason="it looks like the restart of a schedule"
 )
 def test_lasting_fault_of_all_active_sites_stays_refused():
-    assert create_block().commit_rounds([1000] * 3, 5)[-1] == dict.fromkeys(range(3), NORM)
+    results = create_block().commit_rounds([1000] * 3, MAX_PERIOD + 1)
+
+    assert results[-1] == dict.fromkeys(range(3), NORM)
 
 
 def test_errors_on_random_histories_are_within_their_bounds():
