@@ -41,10 +41,16 @@ A random test of that agreement failed at first: the optimum that included versi
 We rejected, by reasoning, a single score with each absent site's last value. It prefers a version that is worse at every common site if the absent site has improved since.
 The price of the chosen rule is the converse: a gain only at a site that skipped the best version does not replace that version.
 
-**Still open.** Other metrics are compared by their means, so an absent site with up to 25% of the examples can decide, as can a larger one that has left. Each site's value of 120 metrics would
+A third test, by a model, found that one bad last report of a site that then left counted against every later version, and ended an improving study.
+A site that reports no later version now counts only in its first absence. An expiry after three absences would come after a plateau of three rounds, and one that
+ignores later reports would select a failed version whenever the failing site skips two. The price: a failing site whose reports lag by two versions objects only once they arrive.
+
+**Still open.** With `max_rounds_without_improvement` of 2, that first absence still completes the plateau, as it does with 3 after two bad reports.
+If a large, weak site leaves, the later means of another metric than `stopping.metric` win although every site is worse. Omitting them would undo the first row's fix, so `--best` only warns.
+Other metrics are compared by their means, so an absent site with up to 25% of the examples can decide, as can a larger one that has left. Each site's value of 120 metrics would
 be 3.8 million values in each comparison at 400 sites.
 
 **Cost.** One value per site and compared version, in the leader's memory and in `version compare`'s reply. With 400 sites, 49 versions and 95% attendance,
 a selection for retention takes 0.10-0.14 s of CPU time, against 0.04-0.05 s with the first fix (three runs each, on a loaded machine).
 
-**Test.** `test_absent_site_does_not_end_an_improving_study`, and `tests/model/test_best_versions.py`.
+**Test.** `test_absent_site_does_not_end_an_improving_study`, `test_site_that_fails_and_leaves_does_not_end_an_improving_study`, and `tests/model/test_best_versions.py`.

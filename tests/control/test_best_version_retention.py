@@ -100,6 +100,27 @@ def test_absent_site_does_not_end_an_improving_study(cluster, absent_count):
     assert operator.find_best_version("auc") == 5
 
 
+@pytest.mark.parametrize(
+    "round_count",
+    [3, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="its first absence counts"))],
+)
+def test_site_that_fails_and_leaves_does_not_end_an_improving_study(cluster, round_count):
+    cluster.operator.change_settings(
+        {"stopping.metric": "auc", "stopping.max_rounds_without_improvement": round_count}
+    )
+    with ExitStack() as stack:
+        clients = [stack.enter_context(Client(cluster.enroll_site(name))) for name in "abcd"]
+        for number in range(1, 6):
+            version = run_rounds(cluster, clients[0], 1)
+            assert not version.is_final
+            for client in clients[:3]:
+                client.report_evaluation(version, {"auc": 0.8 + number / 100}, 100)
+            if number <= 2:
+                clients[3].report_evaluation(version, {"auc": 0.8 if number == 1 else 0.5}, 100)
+
+    assert cluster.operator.find_best_version("auc") == 5
+
+
 def test_counts_by_metric_take_one_report(cluster, clients):
     counts = {f"finding{index}_auc": 100 + index for index in range(MAX_METRICS_PER_SITE)}
     version = cluster.operator.get_record(0).id

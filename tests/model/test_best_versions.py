@@ -169,6 +169,12 @@ def test_stopping_metric_that_release_040_stored_without_direction_decodes(name)
         pytest.param([[88, 88, 88, 53], [90, 90, 90, 55], [86, 86, 86]], 1, id="earlier_peak"),
         pytest.param([[60, 60, 60, 80], [70, 70, 70], [69, 69, 69, 94]], 1, id="absent_at_peak"),
         pytest.param([[70, 70, 70, 70], [71, 71, 71, 10], [72, 72, 72]], 0, id="left_at_failure"),
+        pytest.param([[70] * 4, [71, 71, 71, 10], [72] * 3, [73] * 3], 3, id="left_after_failure"),
+        pytest.param(
+            [[70] * 4, [71, 71, 71, 10], [72] * 3, [73] * 3, [74, 74, 74, 10]],
+            0,
+            id="returned_with_failure",
+        ),
     ],
 )
 def test_stopping_metric_is_compared_at_the_same_sites(values_by_version, expected):
@@ -203,6 +209,30 @@ def test_improving_version_is_the_best_after_a_large_site_leaves(stopping_metric
     values = [[60 + 3 * n] * (5 if n <= 2 else 4) for n in range(7)]
 
     check_best_version(summarize_values(values, [200] * 4 + [900], stopping_metric), 6)
+
+
+@pytest.mark.parametrize(
+    "stopping_metric",
+    ["acc", pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="the means decide"))],
+)
+def test_worse_version_is_not_the_best_after_a_large_weak_site_leaves(stopping_metric):
+    values = [90 - 2 * abs(n - 2) for n in range(7)]
+    values = [[x] * 4 + [x - 20] * (n <= 3) for n, x in enumerate(values)]
+
+    check_best_version(summarize_values(values, [200] * 4 + [900], stopping_metric), 2)
+
+
+@pytest.mark.parametrize(
+    ("stopping_metric", "site_count", "has_warning"),
+    [(None, 4, True), (None, 5, False), ("acc", 4, False)],
+)
+def test_best_mean_without_a_large_site_warns(caplog, stopping_metric, site_count, has_warning):
+    values = [[60 + n] * (5 if n <= 2 else site_count) for n in range(7)]
+
+    check_best_version(summarize_values(values, [200] * 4 + [900], stopping_metric), 6)
+
+    assert ("has 800 examples, and an earlier version's has 1700" in caplog.text) == has_warning
+    assert bool(caplog.records) == has_warning
 
 
 @pytest.mark.parametrize("peak_number", [5, 11, 30])

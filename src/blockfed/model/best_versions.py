@@ -104,12 +104,16 @@ def find_optimum(series: MetricSeries, sign: int, candidates: Container[int] | N
     In ascending order, a version replaces the best so far if its `sign * mean` is larger. An absent
     site shifts a mean, so with `samples` it must instead be better at the sites that evaluated
     both, and also if each absent site counts with its last earlier value, as after a real failure.
+    A site that reports no later version has left, and counts only in its first absence.
     """
     best_number = min(series)
     best_samples: Samples = {}  # the last of each site, up to `best_number`
     last_samples: Samples = {}  # likewise, up to `number`
-    for number, summary in sorted(series.items()):
-        last_samples = last_samples | summary.samples
+    entries = list(enumerate(sorted(series.items())))
+    last_indices = {site: index for index, (_, summary) in entries for site in summary.samples}
+    for index, (number, summary) in entries:
+        last_samples = {k: v for k, v in last_samples.items() if last_indices[k] >= index - 1}
+        last_samples |= summary.samples
         best = series[best_number]
         if number == best_number or (
             _compare_summaries(summary, best, sign) > 0

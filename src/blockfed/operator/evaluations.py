@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import (
+    MIN_COVERAGE,
     NO_STOPPING,
     Direction,
     MetricSeries,
@@ -101,6 +102,13 @@ class EvaluationTable:
         number, optimum = find_optimum(series, sign, candidates), find_optimum(series, sign)
         if omissions := series[number].format_omissions():
             logger.warning("the %r of version %d has %s", metric_name, number, omissions)
+        max_count = max(summary.example_count for n, summary in series.items() if n <= number)
+        if not series[number].samples and series[number].example_count < MIN_COVERAGE * max_count:
+            logger.warning(
+                "the %r of version %d has %d examples, and an earlier version's has %d, so their "
+                "means may not be comparable; see `blockfed version compare --by-site`",
+                *(metric_name, number, series[number].example_count, max_count),
+            )
         if optimum not in candidates and series[optimum].mean != series[number].mean:
             message = "version %d has a better %r than version %d, but is no longer retained"
             logger.warning(message, optimum, metric_name, number)
