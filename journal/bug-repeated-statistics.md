@@ -20,6 +20,9 @@ if every value is one.
 - A summary of release 0.4.0 took the hashes of the next values, so a corrected unit was never sent. It is now replaced if its categories or moments prove 11 changes:
   the old sum of squared deviations must cover the unchanged values, and the removed ones that balance them. Comparing the means would not do, since one value can move a mean any distance.
 
+A third test, by a model, found that 11 further rows counted as that proof, although 10 had no value, so the two means gave the eleventh.
+The proof now uses the count of present values, which the old cells bound. Suppressed cells give no lower bound, so removing their rows proves nothing, and the old summary stays.
+
 **Not chosen.**
 
 - Comparing with the last summary alone: a return to earlier data with one change passes it.

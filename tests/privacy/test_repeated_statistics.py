@@ -110,13 +110,16 @@ def test_column_as_a_category_and_as_a_number_reveals_no_cell(report_values):
     assert second is None or second.cells.get("3..") != first.cells["3"] + 1
 
 
-def write_legacy_history(directory, values):
+def write_legacy_history(directory, values, missing_count=0):
     if isinstance(values[0], str):
         summary = {"cells": Counter(values)}
     else:
         moments = {"mean": np.mean(values), "standard_deviation": np.std(values)}
         summary = {"cells": {"(present)": len(values)}, "moments": moments}
-    release = {"example_count": len(values), "policy_limits": [11, 1], "summary": summary}
+    if missing_count:
+        summary["cells"]["(missing)"] = missing_count
+    example_count = len(values) + missing_count
+    release = {"example_count": example_count, "policy_limits": [11, 1], "summary": summary}
     (directory / "statistics.json").write_text(json.dumps({"features": {"x": release}}))
     return FeatureSummary(**summary)
 
@@ -128,6 +131,8 @@ def write_legacy_history(directory, values):
         (VALUES, [1000 * x for x in VALUES]),
         ([1000 * 1.1**x for x in VALUES], [1.1**x for x in VALUES]),
         (["M", "F"] * 50, ["male", "female"] * 50),
+        (VALUES, VALUES + VALUES[45:56]),
+        (VALUES, VALUES[:45] + VALUES[56:]),
     ],
 )
 def test_corrected_column_replaces_the_summary_of_release_040(
@@ -137,6 +142,26 @@ def test_corrected_column_replaces_the_summary_of_release_040(
 
     assert report_values(values) not in (None, old_summary)
     assert report_values([*old_values[1:], old_values[1]]) == old_summary
+
+
+@pytest.mark.parametrize("missing_count", [0, 30, 200])
+@pytest.mark.parametrize("values", [VALUES, ["M", "F"] * 50], ids=["numbers", "categories"])
+def test_missing_values_do_not_replace_the_summary_of_release_040(
+    report_values, tmp_path, values, missing_count
+):
+    old_summary = write_legacy_history(tmp_path, values, missing_count=20)
+
+    assert report_values([*values, values[50], *[None] * missing_count]) == old_summary
+
+
+@pytest.mark.xfail(strict=True, reason="suppressed cells give no lower bound of the present values")
+def test_removed_rows_replace_a_suppressed_summary_of_release_040(report_values, tmp_path):
+    moments = {"mean": np.mean(VALUES), "standard_deviation": np.std(VALUES)}
+    summary = {"cells": {}, "suppressed_count": 103, "moments": moments}
+    release = {"example_count": 103, "policy_limits": [11, 1], "summary": summary}
+    (tmp_path / "statistics.json").write_text(json.dumps({"features": {"x": release}}))
+
+    assert report_values(VALUES[::2]).cells == {"(present)": 50}
 
 
 @pytest.mark.parametrize("seed", range(40))

@@ -141,17 +141,21 @@ def _is_similar(
 
 def _may_summarize(release: _Release, values: NDArray[Any], minimum: int) -> bool:
     """Return False only if `release.summary` proves that `minimum` or more values have changed."""
-    if abs(len(values) - release.example_count) >= minimum:
+    cells = release.summary.cells  # rounded down or suppressed, so they bound the present values
+    min_count = sum(count for label, count in cells.items() if label != MISSING_CELL)
+    max_count = release.example_count - cells.get(MISSING_CELL, 0)
+    is_present = values != MISSING_CELL if values.dtype == object else np.isfinite(values)
+    if not min_count - minimum < is_present.sum() < max_count + minimum:
         return False
     if values.dtype == object:
-        cells, counts = release.summary.cells, Counter(values)
+        counts = Counter(values)
         deficits = (max(0, cells[x] - counts[x]) for x in cells.keys() - {MISSING_CELL})
         return sum(deficits) < minimum
     if (moments := release.summary.moments) is None:
         return True
     # The unchanged values' squared deviations are part of the old sum. So are those of the removed
     # values, which must cancel the unchanged values' deviations. Each term is a lower bound.
-    deviations, change_count = np.sort(values[np.isfinite(values)] - moments.mean), minimum - 1
+    deviations, change_count = np.sort(values[is_present] - moments.mean), minimum - 1
     kept_count = max(0, len(deviations) - change_count)
     lowest, highest = deviations[:change_count], deviations[kept_count:]
     total = deviations.sum()
