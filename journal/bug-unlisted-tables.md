@@ -16,6 +16,7 @@ states that there is none. Blocks without modalities, as in a draft, count as on
 **What failed.** Finding tables in the autograd graph recognized 6 of 14 kinds, and reported 3 of 7 models without tokens.
 A second test, by a model, found that a table of codes in a block of codes and reports cleared the reports' own encoder, whose words were then published. Such a table now covers
 only the blocks with all of its modalities. It also found that `model extend` advised `has_tokens` for an existing modality, whose running settings it uses instead; it now advises `has_table`.
+A third test, by a model, found that this printed `[has_table]` once for each modality, which is invalid TOML. The error now ends with one set of statements, grouped by table.
 
 **Cost.** A configuration of a large model without a table needs one statement. A wrong statement, a second table of one modality, a vector with one weight for each word, and an unrecognized table in
 `model.constants` below small layers are still not found.

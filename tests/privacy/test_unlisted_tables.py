@@ -113,6 +113,19 @@ def test_extension_of_an_existing_modality_passes_with_the_printed_statement():
     assert build_extension(schema, settings, config, headers, {}).tensors.keys() == {"new"}
 
 
+@pytest.mark.parametrize("modalities", [["report", "ecg"], ["ecg"]])
+def test_statements_for_several_modalities_are_valid_toml(modalities):
+    text = CONFIG.replace('["trunk.*"]', f'["trunk.*"], modalities = {modalities}')
+    text += HAS_TOKENS + "modalities.ecg.has_tokens = true\n"
+    shapes = SHAPES | {"trunk.weight": (500, 4)}
+
+    with pytest.raises(ConfigurationError, match="modality 'ecg'") as error:
+        validate_model(text, shapes)
+
+    assert "modality 'report'" in str(error.value)
+    validate_model(text + str(error.value).partition("configuration:")[2], shapes)
+
+
 def test_table_of_several_modalities_covers_no_block_of_one():
     text = CONFIG.replace('["trunk.*"]', '["trunk.*"], modalities = ["report", "codes"]')
     shapes = SHAPES | {"trunk.wte.weight": (300, 8), "trunk.weight": (500, 500)}

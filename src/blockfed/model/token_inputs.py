@@ -13,7 +13,8 @@ def validate_token_inputs(
     schema: Schema, settings: Settings, existing_blocks: Collection[str] = ()
 ) -> None:
     """Raise if a block other than `existing_blocks` may have a table that nobody has listed."""
-    paragraphs = []
+    descriptions = []
+    statements: dict[str, set[str]] = defaultdict(set)  # by TOML table, which may occur only once
     # An extension's configuration cannot change the settings of these.
     existing_modalities = {
         x for b in schema.blocks if b.name in existing_blocks for x in b.modalities
@@ -22,18 +23,16 @@ def validate_token_inputs(
         keys = _list_keys(
             schema, settings, "" if modality in existing_modalities else modality, names
         )
-        lines = [
-            f"[{_format_key(keys[0][:-1])}]",
-            *(f"{_format_key(k[-1:])} = false" for k in keys),
-        ]
-        paragraphs.append(
-            f"{_describe_input(schema, modality, names)}. If a tensor reads words or codes, as an "
-            "indexed parameter or a layer over token counts does, list it in model.lookup_tables: "
-            "its training would reveal them. If none does, add this to the configuration:\n"
-            + "\n".join(lines)
+        for key in keys:
+            statements[_format_key(key[:-1])].add(f"{_format_key(key[-1:])} = false")
+        descriptions.append(_describe_input(schema, modality, names))
+    if descriptions:
+        lines = [x for table, group in statements.items() for x in (f"[{table}]", *sorted(group))]
+        raise ConfigurationError(
+            f"{'; '.join(descriptions)}. If a tensor reads words or codes, as an indexed parameter "
+            "or a layer over token counts does, list it in model.lookup_tables: its training would "
+            "reveal them. If none does, add this to the configuration:\n" + "\n".join(lines)
         )
-    if paragraphs:
-        raise ConfigurationError("\n".join(paragraphs))
 
 
 def list_table_alerts(schema: Schema, settings: Settings) -> list[str]:
