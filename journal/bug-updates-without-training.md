@@ -29,3 +29,6 @@ in under half of every sampled iterate is missed.
 
 **Cost.** With a frozen base, two reads of 32 elements of each trainable matrix in each step, in one operation each. With a schedule-free optimizer, two reads of 16 samples.
 Neither synchronizes a device. A site whose batches are smaller than its `min_example_count` reports no training metrics from a continuous loop, with a warning.
+
+A later independent test showed that any matrix that reached all ones counted as IA3's reset, as a saturated gate does.
+Only a tensor under `ia3_l` now does.

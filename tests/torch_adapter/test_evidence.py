@@ -307,6 +307,39 @@ def test_placeholder_is_left_out_unless_an_unknown_rank_has_data(
     assert run_round(False, []) == {"other"}
 
 
+def test_remote_data_behind_a_scalar_output_is_declared(declare_blocks, monkeypatch):
+    """Each gradient has rank 1, because that of the encoder's output has one direction."""
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
+    model = build_model("other", xray=(encoder := nn.Linear(8, 8)))
+
+    def run_round(generate_inputs):
+        def compute_outputs():
+            encoder.weight.grad = torch.outer(torch.ones(8), torch.randn(8))  # the remote rank's
+            return encoder(generate_inputs()).mean(1, keepdim=True) + model.other(generate_batch())
+
+        return declare_blocks(model, compute_outputs)
+
+    assert run_round(generate_batch) == set(model)
+    assert run_round(lambda: torch.full_like(generate_batch(), -2.1)) == set(model)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another rank's data")
+def test_penalized_encoder_with_zeros_on_every_rank_is_left_out(declare_blocks, monkeypatch):
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
+    model = build_model("other", xray=(encoder := nn.Linear(8, 8)))
+
+    def run_round(generate_inputs):
+        def compute_outputs():
+            encoder.weight.square().sum().backward()
+            return encoder(generate_inputs()) + model.other(generate_batch())
+
+        return declare_blocks(model, compute_outputs)
+
+    run_round(generate_batch)
+
+    assert run_round(lambda: torch.zeros_like(generate_batch())) == {"other"}
+
+
 def create_process_group_stub(rank_count):
     return SimpleNamespace(
         is_available=lambda: True, is_initialized=lambda: True, get_world_size=lambda: rank_count

@@ -202,6 +202,26 @@ def test_merge_of_scales_that_round_to_one_raises(tmp_path):
                 training_round.submit(COUNTS)
 
 
+def test_gate_that_saturates_at_one_is_no_merge(tmp_path):
+    model = peft.get_peft_model(
+        nn.Sequential(nn.Linear(WIDTH, WIDTH)), peft.LoraConfig(r=2, target_modules=["0"])
+    )
+    model.base_model.gate = gate = nn.Parameter(torch.full((1, WIDTH), 0.9))
+    paths = tmp_path / "federation.toml", tmp_path / "model"
+    write_initial_model(model, paths[1], paths[0])
+    with LocalCluster(*paths, tmp_path, replica_count=1, worker_count=1) as cluster:
+        loop = join_federation(model, cluster.enroll_site("site"), timeout=TIMEOUT)
+        with contextlib.closing(loop):
+            training_round = next(loop)
+            (-gate.sum()).backward()
+            torch.optim.SGD([gate], lr=1).step()
+            gate.data.clamp_(0, 1)
+
+            training_round.submit(COUNTS)
+
+            assert training_round.declared_counts
+
+
 def test_base_that_was_cast_to_both_16_bit_dtypes_is_unchanged():
     base = 0.02 * torch.randn(50_000)
 

@@ -1,17 +1,19 @@
 """Shows that ranks whose calls are unknown had this rank's placeholder too.
 
 A weight's gradient is a product with its layer's input. It is averaged over the ranks, and so it is
-a matrix of rank 1 only if they all had the same input in every example.
+a matrix of rank 1 if they all had the same input in every example. Its input direction then also
+stays the same, unlike that of a rank 1 that only the output's gradient causes.
 """
 
 import torch
-from torch import Tensor
+from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
 
 from blockfed.torch.declarations.inputs import BlockCalls, InputKind, InputLog
 from blockfed.torch.optim.steps import is_capturing_graph, observe_steps
 
 MAX_RESIDUAL = 0.01  # relative to the gradient's norm; above the rounding of bfloat16
+MAX_DIRECTION_CHANGE = 0.1  # the sine of the angle between two steps' inputs
 
 
 class FixedGradients:
@@ -20,10 +22,11 @@ class FixedGradients:
     def __init__(self, input_log: InputLog) -> None:
         self._input_log = input_log
         self._has_variation: dict[str, Tensor] = {}  # by block; reading synchronizes the device
+        self._directions: dict[str, Tensor] = {}  # by block, of its last step's input
         observe_steps(self)
 
     def start_round(self) -> None:
-        self._has_variation = {}
+        self._has_variation, self._directions = {}, {}
 
     def is_fixed(self, block: str) -> bool:
         has_variation = self._has_variation.get(block, True)
@@ -35,7 +38,11 @@ class FixedGradients:
             return
         for block, calls in list(self._input_log.blocks.items()):
             if _has_only_fixed_inputs(calls) and (matrix := _find_gradient(calls)) is not None:
-                flag = _has_several_directions(matrix)
+                flag, direction = _fit_direction(matrix)
+                if (previous := self._directions.get(block, direction)).shape == direction.shape:
+                    cosine = (previous.to(direction) * direction).sum()
+                    flag |= cosine.square() < 1 - MAX_DIRECTION_CHANGE**2
+                self._directions[block] = direction
                 self._has_variation[block] = flag | self._has_variation.get(block, flag).to(flag)
 
 
@@ -44,17 +51,26 @@ def _has_only_fixed_inputs(calls: BlockCalls) -> bool:
 
 
 def _find_gradient(calls: BlockCalls) -> Tensor | None:
-    """Return that of the first trainable matrix, with a row for each of several input channels."""
-    parameters = (x for module in calls.modules.values() for x in module.parameters())
-    gradient = next((x.grad for x in parameters if x.requires_grad and x.ndim > 1), None)
-    if type(gradient) is not Tensor or gradient.is_sparse or not gradient.numel():
-        return None
-    matrix = (gradient.transpose(0, 1) if gradient.shape[1] > 1 else gradient).flatten(1)
-    return matrix.float() if min(matrix.shape) > 1 else None
+    """Return that of the first trainable matrix, with a row for each input channel or index."""
+    for module in (x for called in calls.modules.values() for x in called.modules()):
+        for parameter in module.parameters(recurse=False):
+            if not parameter.requires_grad or sum(size > 1 for size in parameter.shape) < 2:
+                continue  # such as a class token
+            gradient = parameter.grad
+            if type(gradient) is not Tensor or gradient.is_sparse:
+                return None
+            if isinstance(module, nn.Embedding | nn.EmbeddingBag):
+                return gradient.float()
+            if gradient.shape[1] > 1:
+                return gradient.transpose(0, 1).flatten(1).float()
+            return gradient.flatten(1).T.float()
+    return None
 
 
-def _has_several_directions(matrix: Tensor) -> Tensor:
+def _fit_direction(matrix: Tensor) -> tuple[Tensor, Tensor]:
+    """Return whether the rank of `matrix` is above 1, and the unit vector of its columns."""
     squared_norms = matrix.square().sum(1)
     row = matrix.index_select(0, squared_norms.argmax().view(1))
     projections: Tensor = (matrix * (row / row.norm())).sum(1)
-    return projections.square().sum() < (1 - MAX_RESIDUAL**2) * squared_norms.sum()
+    has_residual = projections.square().sum() < (1 - MAX_RESIDUAL**2) * squared_norms.sum()
+    return has_residual, projections / projections.norm()

@@ -52,14 +52,15 @@ class ResetCheck:
         return self._reset_flags is not None and bool(self._reset_flags.any())
 
     def list_rescaled_layers(self) -> set[str]:
-        """Return each `layer` whose `layer.ia3_l.default` or the like has become ones.
+        """Return each `layer` whose `layer.ia3_l.ADAPTER` has become ones.
 
         It counts only if it was loaded with other values, which its reset removes from a version.
         """
         if not self._sampler or self._reset_flags is None:
             return set()
         flags = (self._reset_flags.cpu() & ~self._loaded_flags)[1].tolist()
-        return {".".join(x.split(".")[:-2]) for x in compress(self._sampler.names, flags)}
+        parts = (name.partition(".ia3_l.") for name in compress(self._sampler.names, flags))
+        return {layer for layer, separator, _ in parts if separator}
 
     def clear_resets(self) -> None:
         if self._reset_flags is not None:
