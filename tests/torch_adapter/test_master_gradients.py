@@ -5,6 +5,7 @@ import torch
 from torch import nn
 
 from blockfed.torch.declarations.declaration import BlockSelector
+from blockfed.torch.optim.optimizers import match_master_weights
 from tests.torch_adapter.models import observe_round
 from tests.torch_adapter.optimizers import PartitionedMasterWeights
 
@@ -125,3 +126,11 @@ def test_edit_of_a_block_without_a_gradient_is_declared(optimizer_name):
         model.codes.weight.data += torch.randn(16, 8)
 
     assert create_round_runner(optimizer_name)("absent", edit_model) == ALL_BLOCKS - {"xray"}
+
+
+def test_float4_tensor_in_an_optimizer_is_no_master():
+    values = torch.zeros(4, dtype=torch.uint8).view(torch.float4_e2m1fn_x2)
+    optimizer = torch.optim.SGD([nn.Parameter(values, requires_grad=False)])
+    optimizer.step()
+
+    assert match_master_weights(nn.Linear(2, 2)) == {}

@@ -97,6 +97,7 @@ class BlockSelector:
 
     def close(self) -> None:
         """Remove the global forward hooks, which otherwise last until garbage collection."""
+        self._gradient_log.close()
         self._input_log.close()
 
     def select_blocks(

@@ -52,6 +52,10 @@ class GradientLog:
             self._model, self._masters, self._shard_gradients = model, {}, {}
             self._segments, self._master_tensors = {}, []
 
+    def close(self) -> None:
+        """Search no later optimizer for masters. This object observes steps until it is freed."""
+        self._model = None
+
     def has_master(self, parameter: Tensor) -> bool:
         """Return whether an optimizer trains `parameter` by master weights, on any rank."""
         return id(parameter) in self._masters or is_partitioned(parameter)

@@ -169,6 +169,7 @@ class _ParameterMatcher:
         if (
             master.is_meta
             or master.is_sparse
+            or master.itemsize == 1  # a quantized base; PyTorch cannot cast float4
             or not (master.is_floating_point() and master.numel())
         ):
             return []

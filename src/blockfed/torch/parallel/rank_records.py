@@ -76,6 +76,8 @@ class RankRecorder:
         return RankRecord(self._number, inputs, gradients)
 
     def close(self) -> None:
+        if self._gradient_log:
+            self._gradient_log.close()
         if self._input_log:
             self._input_log.close()
 
