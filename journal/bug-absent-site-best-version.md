@@ -54,3 +54,7 @@ be 3.8 million values in each comparison at 400 sites.
 a selection for retention takes 0.10-0.14 s of CPU time, against 0.04-0.05 s with the first fix (three runs each, on a loaded machine).
 
 **Test.** `test_absent_site_does_not_end_an_improving_study`, `test_site_that_fails_and_leaves_does_not_end_an_improving_study`, and `tests/model/test_best_versions.py`.
+
+A further independent test showed that a repaired site's return revived its old bad report against every version in
+between. Counting each site only in its first absence was tried first, and selected a version on which a returning site
+still failed. From its second absence, a site now counts with the better of its last and its next value.

@@ -175,6 +175,9 @@ def test_stopping_metric_that_release_040_stored_without_direction_decodes(name)
             0,
             id="returned_with_failure",
         ),
+        pytest.param(
+            [[70] * 4, [71, 71, 71, 10], [72] * 3, [74] * 3, [73] * 4], 3, id="returned_repaired"
+        ),
     ],
 )
 def test_stopping_metric_is_compared_at_the_same_sites(values_by_version, expected):

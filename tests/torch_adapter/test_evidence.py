@@ -340,6 +340,40 @@ def test_penalized_encoder_with_zeros_on_every_rank_is_left_out(declare_blocks, 
     assert run_round(lambda: torch.zeros_like(generate_batch())) == {"other"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another rank's data")
+def test_normalized_encoder_with_zeros_on_every_rank_is_left_out(declare_blocks, monkeypatch):
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
+    encoder = nn.Sequential(nn.LayerNorm(8), nn.Linear(8, 8))
+    model = build_model("other", xray=encoder)
+
+    def run_round(generate_inputs):
+        return declare_blocks(
+            model, lambda: encoder(generate_inputs()) + model.other(generate_batch())
+        )
+
+    run_round(generate_batch)
+
+    assert run_round(lambda: torch.zeros_like(generate_batch())) == {"other"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its gradient has one direction")
+def test_one_remote_batch_behind_a_scalar_output_is_declared(declare_blocks, monkeypatch):
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
+    model, batch = build_model("other", xray=(encoder := nn.Linear(8, 8))), generate_batch()
+
+    def run_round(local_inputs):
+        def compute_outputs():
+            outputs = encoder(local_inputs).mean(1, keepdim=True) + model.other(generate_batch())
+            encoder.weight.grad = 1e6 * torch.outer(torch.ones(8), batch[0])  # the remote rank's
+            return outputs
+
+        return declare_blocks(model, compute_outputs)
+
+    run_round(batch)
+
+    assert run_round(torch.full_like(batch, -2.1)) == set(model)
+
+
 def create_process_group_stub(rank_count):
     return SimpleNamespace(
         is_available=lambda: True, is_initialized=lambda: True, get_world_size=lambda: rank_count

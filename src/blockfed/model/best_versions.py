@@ -104,15 +104,23 @@ def find_optimum(series: MetricSeries, sign: int, candidates: Container[int] | N
     In ascending order, a version replaces the best so far if its `sign * mean` is larger. An absent
     site shifts a mean, so with `samples` it must instead be better at the sites that evaluated
     both, and also if each absent site counts with its last earlier value, as after a real failure.
-    A site that reports no later version has left, and counts only in its first absence.
+    From its second absence, it counts with its next value if that is better, as after a repair, and
+    not at all if it has none.
     """
     best_number = min(series)
     best_samples: Samples = {}  # the last of each site, up to `best_number`
     last_samples: Samples = {}  # likewise, up to `number`
-    entries = list(enumerate(sorted(series.items())))
-    last_indices = {site: index for index, (_, summary) in entries for site in summary.samples}
-    for index, (number, summary) in entries:
-        last_samples = {k: v for k, v in last_samples.items() if last_indices[k] >= index - 1}
+    entries = sorted(series.items())
+    for index, (number, summary) in enumerate(entries):
+        last_samples = last_samples.copy()  # `best_samples` may be the same object
+        for site in last_samples.keys() - summary.samples.keys():
+            if site not in entries[index - 1][1].samples:  # a further absence
+                later = (x.samples[site] for _, x in entries[index:] if site in x.samples)
+                last_sample = last_samples[site]
+                if (next_sample := next(later, None)) is None:
+                    del last_samples[site]
+                elif sign * next_sample[0] > sign * last_sample[0]:
+                    last_samples[site] = next_sample[0], last_sample[1]
         last_samples |= summary.samples
         best = series[best_number]
         if number == best_number or (
