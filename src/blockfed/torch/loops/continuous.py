@@ -63,8 +63,9 @@ def join_continuously(
     """Load the latest version into `model`, and yield a site that exchanges updates as it trains.
 
     An update starts in time for the round's deadline, or after `steps_per_round` steps if that is
-    sooner, and carries at most as many again. `on_version(site)` is called with each new version
-    loaded whole. Every rank of a process group must enter the block and call `finish_step`.
+    sooner. It also holds half of at most twice as many steps after the previous update, and held
+    steps. `on_version(site)` is called with each new version loaded whole. Every rank of a
+    process group must enter the block and call `finish_step`.
     `on_evaluation_request(version)` is called before it, with a version loaded that the operator
     has asked to evaluate.
 
