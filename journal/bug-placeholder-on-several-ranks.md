@@ -33,6 +33,4 @@ with data is left out of that round; its name in `example_counts` declares it.
 
 **Test.** `tests/torch_adapter/test_rank_equivalence.py`: seven kinds of rounds, two optimizers, both loops and compiled code, alone, under DDP and under FSDP2. The later triggers are in `test_evidence.py`.
 
-A later independent test showed that a gradient also has rank 1 behind a linear, scalar head, so an encoder that another
-rank had trained was left out. The input's direction must now also stay the same between steps. **Still open:** with the
-loop on rank 0 alone, a penalty in the loss gives a gradient that looks like another rank's data.
+The inference from averaged gradients failed in both directions, and [is deleted](bug-loop-on-one-rank.md), with `_has_remote_data`.

@@ -17,6 +17,7 @@ from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.models import ONE_BLOCK_CONFIG, observe_round
 
 PLACEHOLDER = torch.full((16, 8), -2.1)
+UNKNOWN_RANK_PATTERN = "'xray' had no data on this rank.*unless every rank runs the loop"
 
 
 @pytest.fixture
@@ -273,21 +274,24 @@ def test_encoder_is_left_out_only_if_both_of_its_inputs_are_zero(selector, mode,
     assert run_round(False, False) == {"head"}
 
 
-@pytest.mark.parametrize("layer", ["linear", "convolution", "table"])
-def test_placeholder_is_left_out_unless_an_unknown_rank_has_data(
-    declare_blocks, monkeypatch, layer
+@pytest.mark.parametrize("remote_data_steps", [[], [1]], ids=["no_data", "remote_data"])
+@pytest.mark.parametrize("is_zero", [False, True])
+@pytest.mark.parametrize("layer", ["linear", "convolution", "table", "norm"])
+def test_placeholder_beside_an_unknown_rank_raises(
+    declare_blocks, monkeypatch, layer, is_zero, remote_data_steps
 ):
     monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
     stem, generate_inputs = {
         "linear": (nn.Linear(8, 8), generate_batch),
         "convolution": (nn.Conv1d(3, 2, 3, padding=1), lambda: torch.randn(16, 3, 4)),
         "table": (nn.Embedding(32, 4), lambda: torch.randint(32, (16, 2))),
+        "norm": (nn.LayerNorm(8), generate_batch),
     }[layer]
     encoder = nn.Sequential(stem, nn.Flatten(), nn.Tanh(), nn.Linear(8, 8))
     model, remote_encoder = build_model("other", xray=encoder), copy.deepcopy(encoder)
-    placeholder = torch.full_like(generate_inputs(), 0 if layer == "table" else -2.1)
+    placeholder = (generate_inputs()[:1] * (not is_zero)).repeat_interleave(16, 0)
 
-    def run_round(has_data, remote_data_steps):
+    def run_round(has_data):
         step_indexes = itertools.count()
 
         def compute_outputs():
@@ -303,75 +307,57 @@ def test_placeholder_is_left_out_unless_an_unknown_rank_has_data(
 
         return declare_blocks(model, compute_outputs)
 
-    assert run_round(True, []) == run_round(False, [1]) == set(model)
-    assert run_round(False, []) == {"other"}
+    assert run_round(has_data=True) == set(model)
+    with pytest.raises(AmbiguousTrainingError, match=UNKNOWN_RANK_PATTERN) as error:
+        run_round(has_data=False)
+    assert error.value.blocks == ["xray"]
 
 
-def test_remote_data_behind_a_scalar_output_is_declared(declare_blocks, monkeypatch):
-    """Each gradient has rank 1, because that of the encoder's output has one direction."""
+@pytest.mark.parametrize("cause", ["penalty", "scalar_output", "masked_output", "no_call"])
+def test_gradient_does_not_stand_for_an_unknown_rank(declare_blocks, monkeypatch, cause):
     monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
     model = build_model("other", xray=(encoder := nn.Linear(8, 8)))
+    remote_gradient = 1e6 * torch.outer(torch.ones(8), torch.randn(8))
 
-    def run_round(generate_inputs):
-        def compute_outputs():
-            encoder.weight.grad = torch.outer(torch.ones(8), torch.randn(8))  # the remote rank's
-            return encoder(generate_inputs()).mean(1, keepdim=True) + model.other(generate_batch())
-
-        return declare_blocks(model, compute_outputs)
-
-    assert run_round(generate_batch) == set(model)
-    assert run_round(lambda: torch.full_like(generate_batch(), -2.1)) == set(model)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another rank's data")
-def test_penalized_encoder_with_zeros_on_every_rank_is_left_out(declare_blocks, monkeypatch):
-    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
-    model = build_model("other", xray=(encoder := nn.Linear(8, 8)))
-
-    def run_round(generate_inputs):
-        def compute_outputs():
-            encoder.weight.square().sum().backward()
-            return encoder(generate_inputs()) + model.other(generate_batch())
-
-        return declare_blocks(model, compute_outputs)
-
-    run_round(generate_batch)
-
-    assert run_round(lambda: torch.zeros_like(generate_batch())) == {"other"}
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like another rank's data")
-def test_normalized_encoder_with_zeros_on_every_rank_is_left_out(declare_blocks, monkeypatch):
-    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
-    encoder = nn.Sequential(nn.LayerNorm(8), nn.Linear(8, 8))
-    model = build_model("other", xray=encoder)
-
-    def run_round(generate_inputs):
-        return declare_blocks(
-            model, lambda: encoder(generate_inputs()) + model.other(generate_batch())
+    def compute_outputs():
+        encoder.weight.grad = 2 * (
+            encoder.weight.detach() if cause == "penalty" else remote_gradient
+        )
+        return (
+            model.other(generate_batch())
+            + {
+                "penalty": lambda: encoder(0 * PLACEHOLDER),
+                "scalar_output": lambda: encoder(PLACEHOLDER).mean(1, keepdim=True),
+                "masked_output": lambda: 0 * encoder(generate_batch()),
+                "no_call": lambda: 0,
+            }[cause]()
         )
 
-    run_round(generate_batch)
+    declare_blocks(model, lambda: encoder(generate_batch()) + model.other(generate_batch()))
 
-    assert run_round(lambda: torch.zeros_like(generate_batch())) == {"other"}
+    with pytest.raises(AmbiguousTrainingError, match=UNKNOWN_RANK_PATTERN):
+        declare_blocks(model, compute_outputs)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its gradient has one direction")
-def test_one_remote_batch_behind_a_scalar_output_is_declared(declare_blocks, monkeypatch):
+@pytest.mark.parametrize("is_called", [False, True])
+def test_block_without_a_gradient_on_any_rank_is_left_out(declare_blocks, monkeypatch, is_called):
     monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
-    model, batch = build_model("other", xray=(encoder := nn.Linear(8, 8))), generate_batch()
+    model = build_model("other", "xray")
 
-    def run_round(local_inputs):
-        def compute_outputs():
-            outputs = encoder(local_inputs).mean(1, keepdim=True) + model.other(generate_batch())
-            encoder.weight.grad = 1e6 * torch.outer(torch.ones(8), batch[0])  # the remote rank's
-            return outputs
+    def compute_outputs():
+        return model.other(generate_batch()) + (0 * model.xray(PLACEHOLDER) if is_called else 0)
 
-        return declare_blocks(model, compute_outputs)
+    assert declare_blocks(model, compute_outputs) == {"other"}
 
-    run_round(batch)
 
-    assert run_round(torch.full_like(batch, -2.1)) == set(model)
+def test_parameter_without_a_layer_beside_an_unknown_rank_is_declared(declare_blocks, monkeypatch):
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
+    model = build_model("other", xray=nn.ParameterList([torch.randn(8, 8)]))
+
+    def compute_outputs():
+        return model.other(generate_batch() @ model.xray[0])
+
+    assert declare_blocks(model, compute_outputs) == set(model)
 
 
 def create_process_group_stub(rank_count):
@@ -443,36 +429,6 @@ def test_compiled_model_that_selects_a_fixed_argument_excludes_nothing(declare_b
         return compiled_model(generate_batch(), generate_batch(), placeholder)
 
     assert declare_blocks(model, compute_outputs) == set(model)
-
-
-def test_data_on_another_rank_beside_a_zero_side_input_is_declared(declare_blocks, monkeypatch):
-    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
-    model = SideInputModel()
-
-    def compute_outputs():
-        return model(generate_batch()) + generate_batch() @ model.xray.image.weight
-
-    with pytest.raises(AmbiguousTrainingError, match="no data on this rank"):
-        declare_blocks(model, lambda: model(generate_batch()))
-    assert declare_blocks(model, compute_outputs) == set(model)
-
-
-@pytest.mark.parametrize("is_frozen", [False, True])
-def test_zeros_on_one_of_several_ranks_exclude_nothing(declare_blocks, monkeypatch, is_frozen):
-    """The functional call stands for another rank, whose data only a trained weight shows."""
-    monkeypatch.setattr(inputs.distributed, "is_initialized", lambda: True)
-    monkeypatch.setattr(inputs.distributed, "get_world_size", lambda: 2)
-    stem = nn.Linear(8, 8).requires_grad_(not is_frozen)
-    model = build_model(xray=nn.Sequential(stem, nn.Linear(8, 8)))
-
-    def compute_outputs():
-        return model.xray(torch.zeros(16, 8)) + generate_batch() @ stem.weight
-
-    if is_frozen:
-        with pytest.raises(AmbiguousTrainingError, match="no data on this rank"):
-            declare_blocks(model, compute_outputs)
-    else:
-        assert declare_blocks(model, compute_outputs) == {"xray"}
 
 
 @pytest.mark.parametrize(

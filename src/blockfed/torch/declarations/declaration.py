@@ -2,6 +2,7 @@
 
 Enrollment and a positive count select a block, and its change counts whatever caused it. It is
 excluded only on direct evidence that no example trained it. Indirect evidence raises an error.
+So does direct evidence that lacks a rank, because a gradient does not show that rank's inputs.
 """
 
 import logging
@@ -18,10 +19,14 @@ from blockfed.torch.declarations.evidence import (
     ReferenceReader,
     RoundEvidence,
 )
-from blockfed.torch.declarations.fixed_gradients import FixedGradients
 from blockfed.torch.declarations.gradients import GradientLog
 from blockfed.torch.declarations.inputs import CallSummary, InputLog
 from blockfed.torch.module.binding import ModelBinding
+
+UNKNOWN_RANK_REASON = (
+    "had no data on this rank ({}), and another rank's inputs are unknown unless every rank runs "
+    "the loop"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -68,7 +73,6 @@ class BlockSelector:
     def __init__(self) -> None:
         self._gradient_log = GradientLog()
         self._input_log = InputLog()
-        self._fixed_gradients = FixedGradients(self._input_log)
         self._decaying_blocks: set[str] = set()
         self._confirmed_blocks: set[str] = set()  # trained without ambiguity in an earlier round
         self._reads_compiled_arguments = True  # until every changing block is confirmed
@@ -79,7 +83,6 @@ class BlockSelector:
         """Call this when the module equals the reference of the next `select_blocks`."""
         self._gradient_log.start_round(binding.model)
         self._input_log.start_round(binding)
-        self._fixed_gradients.start_round()
         self._input_log.reads_compiled_arguments = self._reads_compiled_arguments
         model, owners = binding.model, self._input_log.data_flow.owners
         self._tensors = dict((*model.named_parameters(), *model.named_buffers()))
@@ -113,12 +116,7 @@ class BlockSelector:
         Any change declares one of `explicit_blocks`.
         """
         evidence = RoundEvidence(
-            binding,
-            read_reference,
-            self._gradient_log,
-            self._input_log,
-            self._fixed_gradients,
-            self._decaying_blocks,
+            binding, read_reference, self._gradient_log, self._input_log, self._decaying_blocks
         )
         for config in binding.schema.blocks:
             has_gradient = self._input_log.blocks[config.name].has_gradient
@@ -126,6 +124,7 @@ class BlockSelector:
                 message = "block %s had a gradient, but its count is 0; it needs the labels %s"
                 logger.warning(message, config.name, format_names(config.labels))
         counts, buffer_only_blocks, decaying_blocks = {}, [], set()
+        reasons: dict[str, str] = {}  # by ambiguous block
         for block in (name for name in block_counts if _is_eligible(binding, name, block_counts)):
             is_explicit = block in explicit_blocks
             change = evidence.classifier.classify_block(block, is_explicit)
@@ -133,6 +132,11 @@ class BlockSelector:
                 logger.info("block %s is not declared: its values did not change", block)
                 continue
             reason = None if is_explicit else evidence.find_exclusion(block)
+            is_undecided = self._input_log.has_unknown_ranks and not is_explicit
+            is_undecided &= change is BlockChange.TRAINED
+            if is_undecided and (reason := reason or evidence.find_uncalled_modality(block)):
+                reasons[block] = UNKNOWN_RANK_REASON.format(reason)
+                continue
             if block in self._confirmed_blocks and not (is_explicit or reason):
                 reason = evidence.find_unobserved_zeros(block)
             if reason or change is BlockChange.DECAY:
@@ -150,7 +154,8 @@ class BlockSelector:
         # Once a block has trained on data, a round without any does not contradict its count,
         # so `find_unobserved_zeros` has excluded it instead.
         new_blocks = counts.keys() - explicit_blocks - self._confirmed_blocks
-        if reasons := {key: text for key in new_blocks if (text := evidence.find_ambiguity(key))}:
+        reasons |= {key: text for key in new_blocks if (text := evidence.find_ambiguity(key))}
+        if reasons:
             raise AmbiguousTrainingError(reasons)
         if not 0 < self._gradient_log.step_count < MIN_STEPS_WITHOUT_GRADIENT:
             self._confirmed_blocks |= new_blocks

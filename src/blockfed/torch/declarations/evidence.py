@@ -11,7 +11,6 @@ from torch.nn.modules.conv import _ConvNd
 
 from blockfed.site.updates.block_changes import MIN_DECAY_BITS, BlockClassifier, Gradient
 from blockfed.site.updates.changes import ChangeKind
-from blockfed.torch.declarations.fixed_gradients import FixedGradients
 from blockfed.torch.declarations.gradients import GradientLog
 from blockfed.torch.declarations.inputs import InputKind, InputLog
 from blockfed.torch.declarations.script_flow import ScriptFlow
@@ -36,7 +35,6 @@ class RoundEvidence:
         read_reference: ReferenceReader,
         gradient_log: GradientLog,
         input_log: InputLog,
-        fixed_gradients: FixedGradients,
         decaying_blocks: Collection[str],
     ) -> None:
         def get_gradient(name: str) -> Gradient:
@@ -62,14 +60,11 @@ class RoundEvidence:
         )
         self._binding, self._read_reference = binding, read_reference
         self._gradient_log, self._input_log = gradient_log, input_log
-        self._fixed_gradients = fixed_gradients
         self._modalities = {block.name: block.modalities for block in binding.schema.blocks}
 
     def find_exclusion(self, block: str) -> str | None:
-        """Return the observation that shows that no example trained `block`, if there is one."""
+        """Return the observation that shows that no example of a known rank trained `block`."""
         calls = self._input_log.blocks[block]
-        if self._input_log.has_unknown_ranks:
-            return None
         has_zero_gradient = calls.has_zero_gradient and not calls.has_gradient
         if has_zero_gradient and self._is_recorded(block) and not self._is_edited(block):
             return "the gradient of its output was zero"
@@ -77,12 +72,20 @@ class RoundEvidence:
             return "none of its layers was called"
         return self._select_evidence(block)._find_fixed_input(block)
 
-    def find_unobserved_zeros(self, block: str) -> str | None:
-        """Decide by the gradients, which cover the calls of compiled code and of unknown ranks."""
+    def find_uncalled_modality(self, block: str) -> str | None:
+        """Describe a modality of `block` whose input, if there was one, only unknown ranks saw."""
         log = self._input_log
-        reason = self._find_local_placeholder(block) if log.has_unknown_ranks else None
-        if reason and not self._may_have_remote_data(block):
-            return reason
+        if log.has_compiled_calls or log.script_calls or not log.is_complete(block):
+            return None
+        for modality in self._modalities[block]:
+            blocks = block, *self._list_modality_blocks(modality)
+            if not any(log.blocks[x].modules for x in blocks) and self._list_layer_weights(blocks):
+                return f"no layer of the modality {modality!r} was called"
+        return None
+
+    def find_unobserved_zeros(self, block: str) -> str | None:
+        """Decide by the gradients, which cover the calls of compiled code."""
+        log = self._input_log
         modality_blocks = map(self._list_modality_blocks, self._modalities[block])
         for blocks in (*modality_blocks, [block]) if self._modalities[block] else ():
             is_observed = any(log.blocks[name].modules for name in blocks)
@@ -95,8 +98,6 @@ class RoundEvidence:
         calls = self._input_log.blocks[block]
         if not self._modalities[block]:
             return None
-        if reason := self._find_local_placeholder(block):
-            return f"had no data on this rank: {reason}"
         if source := self._select_evidence(block)._find_noise_source(block):
             return f"may have read only the output of {source!r} for a fixed input"
         if not calls.modules and (name := self._find_weight_with_fixed_input(block)):
@@ -105,7 +106,7 @@ class RoundEvidence:
             return f"got the same input in every example for the modality {modality!r}"
         if calls.has_read_data or not (reason := self._find_layer_without_input(block)):
             return None
-        weight_ids = self._input_log.data_flow.entry_weight_ids | calls.zero_input_weight_ids
+        weight_ids = self._input_log.data_flow.entry_weight_ids
         if self._has_trained_weight(block, weight_ids | self._list_script_weight_ids(block)):
             return None
         return None if self._replay._input_log.blocks[block].has_read_data else reason
@@ -153,18 +154,6 @@ class RoundEvidence:
             return self
         records = self._replay._input_log.blocks.values()
         return self if any(calls.has_own_fixed_input for calls in records) else self._replay
-
-    def _find_local_placeholder(self, block: str) -> str | None:
-        reason = self._find_fixed_input(block)
-        return None if not reason or self._has_remote_data(block) else reason
-
-    def _may_have_remote_data(self, block: str) -> bool:
-        """Unlike zeros, a nonzero placeholder trains its layer as another rank's data would."""
-        blocks = self._list_related_blocks(block)
-        kinds = {kind for name in blocks for kind in self._input_log.blocks[name].input_kinds}
-        if kinds.isdisjoint({InputKind.ZERO_INDEXES, InputKind.PLACEHOLDER}):
-            return False
-        return not any(map(self._fixed_gradients.is_fixed, blocks))
 
     def _list_layer_weights(self, blocks: Collection[str]) -> list[tuple[str, nn.Module]]:
         """Return the name of each matrix `weight` in `blocks` with its layer, in module order."""
@@ -231,19 +220,6 @@ class RoundEvidence:
                 if is_frozen or self._find_placeholder(block, InputKind.ACTIVATION):
                     return source
         return None
-
-    def _has_remote_data(self, block: str) -> bool:
-        """Return whether weights trained that zeros on every rank would have left untrained."""
-        records = {name: self._input_log.blocks[name] for name in self._list_related_blocks(block)}
-        if any(self._has_trained_weight(k, x.zero_input_weight_ids) for k, x in records.items()):
-            return True
-        return all(
-            calls.input_kinds.isdisjoint({InputKind.ZERO_INDEXES, InputKind.PLACEHOLDER})
-            and self.classifier.has_trained([name])
-            for other, calls in records.items()
-            for name in self.classifier.list_parameters(other)
-            if self._binding.tensors[name].ndim > 1
-        )
 
     def _list_modality_blocks(self, modality: str) -> list[str]:
         return [block for block, names in self._modalities.items() if names == (modality,)]

@@ -67,7 +67,6 @@ class BlockCalls:
 
     modules: dict[int, nn.Module] = field(default_factory=dict)  # by key
     input_kinds: set[InputKind] = field(default_factory=set)  # the highest of each call
-    zero_input_weight_ids: set[int] = field(default_factory=set)  # only with other ranks
     has_data: bool = False  # a layer read data, or the block read activations that varied
     adds_noise: bool = False  # an output differed between equal examples, as after dropout
     has_zero_gradient: bool = False  # an output of any of its modules had one
@@ -315,8 +314,6 @@ class InputLog:
         inputs = list(flatten_values([args, kwargs]))
         if is_input_read:
             self._record_input(calls, key, inputs, outputs)
-        if self.has_other_ranks and _is_entry_layer(module, args) and not args[0].any():
-            calls.zero_input_weight_ids.add(id(self._modules[key]._parameters.get("weight")))
         # A block may receive a whole batch, and select only a placeholder from it.
         may_have_data = InputKind.DATA in calls.input_kinds or not calls.input_kinds
         if may_have_data and module._parameters and not (module._modules or calls.has_data):
