@@ -18,7 +18,7 @@ would need no copy, but an external etcd has none there, and a corrupt one is a 
 **Cost.** Each replica reads three prefixes twice a second, at most 256 KiB/s of each, and syncs a file after a change.
 An idle replica with its etcd used 15.4-16.9% of a core, against 11.7-12.5% with 0.4.0, in three alternating runs on a
 loaded machine.
-A change in the last second before every replica stopped is still only in etcd.
+A change in the last second before every replica stopped is only in etcd, which [the restore says](bug-restore-last-second.md).
 
 **Test.** `tests/control/test_restore_schedules.py` compares the restored state with the live one after random commands.
 `tests/control/test_restore.py` has the damaged sources.

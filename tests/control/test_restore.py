@@ -23,7 +23,7 @@ from blockfed.server.cluster.backup_directory import read_snapshot, write_snapsh
 from blockfed.server.cluster.restore import restore_backup
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.deployment.federation import Federation
-from blockfed.server.replica.etcd_copies import COPIED_PREFIXES, read_prefix_copy
+from blockfed.server.replica.etcd_copies import COPIED_PREFIXES, _write_copy, read_prefix_copy
 from blockfed.storage.records import read_record
 from blockfed.testing.faults.chunk_files import corrupt_chunk
 from tests.control.harness import create_cluster, run_command, submit_increment
@@ -174,6 +174,19 @@ def test_restore_names_a_survivor_without_the_open_round(incident, caplog):
 
     assert incident.restore().state.version_names == {"clinical": 4}
     assert "no intact copy of etcd's actions" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("is_copied", "expected_end"), [(True, "`version name` by operator/"), (False, "version 6;")]
+)
+def test_restore_names_the_end_of_an_intact_but_outdated_copy(
+    incident, caplog, is_copied, expected_end
+):
+    if not is_copied:  # the survivor stopped between the command's confirmation and its next poll
+        _write_copy(incident.survivor / "actions.json", {})
+
+    assert ("pending" in incident.restore().state.version_names) == is_copied
+    assert f"the restored audit log ends with {expected_end}" in caplog.text
 
 
 def test_restore_names_a_version_that_the_survivor_only_voted_for(incident, caplog):

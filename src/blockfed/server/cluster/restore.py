@@ -5,12 +5,14 @@ import getpass
 import logging
 import os
 import shutil
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
+from datetime import UTC, datetime
 from pathlib import Path
 
 from blockfed.aggregation.evaluation_means import add_reports, list_summarized_versions
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import EvaluationReport, Evaluations
+from blockfed.model.ledger import Action
 from blockfed.model.operator_access import OperatorRole
 from blockfed.model.schema import format_names
 from blockfed.model.version import VersionRecord
@@ -106,6 +108,7 @@ def restore_backup(
     replay.repeat_actions(new_actions)
     logged_actions = {a.sequence: a for a in (*snapshot.actions, *pending_actions * are_restored)}
     actions = list_new_actions(restored.ledger, logged_actions.values())
+    _warn_of_later_changes(latest.number, actions)
     actions += new_actions
     actions.append(
         build_action(actor, "restore", number=latest.number, highest_number=highest_number)
@@ -162,6 +165,19 @@ def restore_backup(
         write_retained_versions(draft.path, state.retained_versions)
         write_restored_identity(draft.path / "etcd", state.lost_versions[-1][1])
     return latest.number, record.manifest.number
+
+
+def _warn_of_later_changes(number: int, actions: Sequence[Action]) -> None:
+    """No source can show that it is complete: a replica copies a change after its confirmation."""
+    last_change = f"version {number}"
+    if actions:
+        created_at = datetime.fromtimestamp(actions[-1].created_at, UTC).isoformat("T", "seconds")
+        last_change = f"`{actions[-1].command}` by {actions[-1].actor} at {created_at}"
+    logger.warning(
+        "the restored audit log ends with %s; repeat any later command, and check the latest "
+        "evaluations: even a survivor lacks the changes of its last seconds in the cluster",
+        last_change,
+    )
 
 
 def _warn_of_named_revocations(state: ClusterState) -> None:
