@@ -23,7 +23,6 @@
 | A site of an older release narrows a masked sum of small values. | `test_masked_sums.py` | [No server can undo its rounding](masked-precision.md), so only refusing those releases would end it. |
 | A delayed seal of a discarded round ends a previous weight limit early, so the service refuses an accepted update. | The same | Shown at the mask service, not in a whole round. It sees the same requests if a site ignores its new limit. By reasoning: one more round of the old limit covers a single rollback, and weakens every lowering. A roster revision in the request is complete, but older mask nodes refuse unknown fields. |
 | An upload's size shows how many values changed. | `test_disclosures.py` | [Only uncompressed uploads conceal it](bug-unrecognized-tables.md), and they are 1.4 to 1.7 times as large. |
-| A worker serves chunks to a named operator whose addition a restore lost. | `test_lost_state.py` | The certificate was never revoked, and no replica gives it a new digest. `operator revoke` ends the access. By reasoning: refusing every named operator at workers breaks their `health`; a list of operators at each worker is a new message. |
 | An update that was persisted in a region becomes stale if that region stays lost. | `test_regions.py` | [A copy in another region](regions.md) sends each such update across regions, which `allowed_regions` can forbid. |
 
 ## Not attempted

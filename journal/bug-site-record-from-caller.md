@@ -15,7 +15,7 @@ complete, nor accept a loss, which a replica without a state cannot check agains
 record on all of its routes; a follower's refusal is retryable, because its state lags. The handlers for enrollment,
 renewal, adoption, leases, charges and workers already take the name and the ID from the certificate.
 
-**Cost.** `version accept-loss` needs the directory from `init`. A replica that has not read the state since its start,
-and a worker, still serve a lost certificate's reads.
+**Cost.** `version accept-loss` needs the directory from `init`. Reads of chunks needed
+[a second fix](bug-lost-registration-reads.md).
 
 **Test.** `tests/operations/test_named_operators.py`, and `test_old_disk_does_not_undo_another_operators_revocation`.

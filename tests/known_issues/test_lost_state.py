@@ -5,13 +5,11 @@ import shutil
 
 import pytest
 
-from blockfed import Client
 from blockfed.protocol.errors import RequestError
 from blockfed.server.cluster.backup import write_backup
 from tests.control.test_restore import move_data_aside, restore_cluster
 from tests.masks import harness as masks
 from tests.metadata.harness import run_scenario
-from tests.operations.test_access import NO_DIGESTS, get_status_code
 from tests.privacy import test_dp_cluster as dp_cluster
 from tests.privacy.dp_support import count_charged_steps, require_privacy
 
@@ -83,14 +81,3 @@ def test_charges_outlast_a_restore_of_the_site_and_the_cluster(backed_up_cluster
     dp_cluster.synchronize_ledger(old_directory)
 
     assert count_charged_steps(old_directory) == 8
-
-
-def test_operator_whose_addition_a_restore_lost_reads_no_chunks(backed_up_cluster, tmp_path):
-    (cluster, site_directory), directory = backed_up_cluster, tmp_path / "person"
-    cluster.operator.add_operator("person", directory, role="operator", timeout=TIMEOUT_SECONDS)
-    move_data_aside(cluster, tmp_path / "lost")
-    restore_cluster(cluster, 10)
-    with Client(site_directory) as client:  # the worker then has the revocations
-        client.fetch_version(timeout=TIMEOUT_SECONDS)
-
-    assert get_status_code(cluster.workers[0], directory, "/v1/chunks", NO_DIGESTS) != 200

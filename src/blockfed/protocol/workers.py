@@ -65,6 +65,10 @@ class Reconcile(Command):
     is_needed: bool  # False: a draining worker may exit
     attestation: Attestation
     is_closing: bool = False  # throttle readers
+    # From feature level 5, after a restore or an accepted loss: the ID of the list of the sites'
+    # and named operators' credentials. The list is sent until the worker has reported that ID.
+    reader_list_id: Annotated[SequenceId | None, OMIT_IF_NONE] = None
+    reader_credentials: Annotated[tuple[str, ...] | None, OMIT_IF_NONE] = None
 
     @cached_property
     def persisted_id_set(self) -> frozenset[SequenceId]:
@@ -85,6 +89,7 @@ class WorkerReport(Record):
     machine_memory_bytes: Annotated[int, OMIT_IF_EMPTY] = 0  # 0: unknown
     pending_disk_accesses: int = 0  # for persisted updates
     unreachable_mirror_id: Annotated[str, OMIT_IF_EMPTY] = ""  # found since the last report
+    reader_list_id: Annotated[SequenceId | None, OMIT_IF_NONE] = None
 
 
 class ListAccumulators(Command):

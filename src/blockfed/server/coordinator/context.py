@@ -28,6 +28,7 @@ from blockfed.server.coordinator.rules.worker_groups import list_recorded_groups
 from blockfed.server.coordinator.state.lease_writer import LeaseWriter
 from blockfed.server.coordinator.state.masking_hints import MaskingHints
 from blockfed.server.coordinator.state.persisted import HolderIds, PersistenceTracker
+from blockfed.server.coordinator.state.reader_list import ReaderList
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.coordinator.state.votes import VoteMonitor
 from blockfed.server.coordinator.term import LeaderTerm
@@ -78,6 +79,7 @@ class LeaderContext(LeaderTerm):
         self.prober = prober
         self._throttle = throttle
         self._sequence = itertools.count(1)
+        self._reader_list = ReaderList(state_store, self.issue_sequence_id)
 
         self.scheduler_signal = Signal()  # the scheduler may have something to do
         self.version_signal = Signal()  # a version committed, or the term ended
@@ -368,6 +370,8 @@ class LeaderContext(LeaderTerm):
 
     def _build_reconcile(self, worker: WorkerInfo) -> Reconcile:
         group = self.groups[worker.group_name]
+        member = group.pool.members.get(worker.worker_id)
+        list_id, credential_ids = self._reader_list.build_fields(member.report if member else None)
         return Reconcile.model_construct(  # validating every upload ID for every worker is slow
             sequence_id=self.issue_sequence_id(),
             worker_id=worker.worker_id,
@@ -380,6 +384,8 @@ class LeaderContext(LeaderTerm):
             is_needed=self._is_worker_needed(worker),
             attestation=self.attestations.attest_state(),
             is_closing=self.is_closing,
+            reader_list_id=list_id,
+            reader_credentials=credential_ids,
         )
 
     def _is_worker_needed(self, worker: WorkerInfo) -> bool:

@@ -41,6 +41,7 @@ from blockfed.server.replica.extension_api import add_extension_routes
 from blockfed.server.replica.frozen_base import FrozenBaseStore
 from blockfed.server.replica.history import History
 from blockfed.server.replica.maintenance_api import add_maintenance_routes
+from blockfed.server.replica.readers import ReaderRegistry
 from blockfed.server.replica.record_store import RecordStore
 from blockfed.server.replica.recovery import add_recovery_routes, report_attestation
 from blockfed.server.replica.relay import add_relay_routes
@@ -144,7 +145,8 @@ class Replica:
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.LIST_ANCESTORS, self._list_ancestors)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
-        add_chunk_route(router, self._read_chunks)
+        readers = ReaderRegistry(store, self._get_state)
+        add_chunk_route(router, self._read_chunks, readers.is_registered)
         self.coordinator.add_routes(router)
         add_relay_routes(router, network, replicas, self.coordinator.election)
         add_extension_routes(router, self._chunks, self._version_store)
@@ -478,9 +480,12 @@ class Replica:
             alerts=tuple(str(alert) for alert in alerts if alert),
         )
 
-    def _get_revoked_ids(self) -> tuple[str, ...] | None:
+    def _get_state(self) -> ClusterState | None:
         context = self.coordinator.context
-        state = context.state_store.state if context else self.state
+        return context.state_store.state if context else self.state
+
+    def _get_revoked_ids(self) -> tuple[str, ...] | None:
+        state = self._get_state()
         return state.revoked_credentials if state else None
 
     def _check_peer(self, peer: Peer) -> None:

@@ -84,7 +84,7 @@ class Worker:
         router.get_revoked_ids = self._state.get_revoked_ids
         router.add_upload(sites.STAGE_CHUNKS, self._uploads.stage_chunks)
         router.add_call(sites.LIST_STAGED_CHUNKS, self._uploads.list_staged_chunks)
-        add_chunk_route(router, self._read_chunks)
+        add_chunk_route(router, self._read_chunks, self._state.is_reader_registered)
         router.add_call(workers.RECONCILE, self._apply_reconcile)
         router.add_call(workers.LIST_ACCUMULATORS, self._list_accumulators)
         router.add_call(workers.ASSIGN, self._assign_shard)
@@ -207,6 +207,7 @@ class Worker:
             machine_memory_bytes=self.machine_memory_bytes,
             pending_disk_accesses=self._persisted.pending_access_count,
             unreachable_mirror_id=unreachable_mirror_id,
+            reader_list_id=self._state.reader_list_id,
         )
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:

@@ -26,6 +26,8 @@ class WorkerState:
         self.mirror: WorkerInfo | None = None
         self.reconcile: Reconcile | None = None  # the newest one
         self.attestation: Attestation | None = None  # of the highest version
+        self.reader_list_id: SequenceId | None = None  # None: no registration can have been lost
+        self._reader_credentials: frozenset[str] = frozenset()
         self._epoch = 0
         self._reconciled_at = -math.inf
         # A grant below this sequence ID is valid only if it is among the live IDs.
@@ -39,6 +41,9 @@ class WorkerState:
         self.reconcile, self._reconciled_at = command, get_monotonic_time()
         if command.attestation.supersedes(self.attestation):
             self.attestation = command.attestation
+        if command.reader_list_id is None or command.reader_credentials is not None:
+            self.reader_list_id = command.reader_list_id
+            self._reader_credentials = frozenset(command.reader_credentials or ())
         if command.live_upload_ids is not None:
             self._live_sequence_id = command.sequence_id
             self._live_upload_ids = frozenset(command.live_upload_ids)
@@ -52,6 +57,9 @@ class WorkerState:
 
     def check_peer(self, peer: Peer) -> None:
         check_revocation(peer, self.get_revoked_ids(), get_monotonic_time() - self._reconciled_at)
+
+    async def is_reader_registered(self, peer: Peer) -> bool:
+        return self.reader_list_id is None or peer.credential_id in self._reader_credentials
 
     def check_grant(self, peer: Peer, grant: Grant) -> None:
         is_authentic = self.reconcile and is_grant_authentic(grant, self.reconcile.grant_key)

@@ -72,6 +72,8 @@ async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> E
     )
     await context.confirm_leadership()
     await state_store.save_sites(select_new_sites, action)
+    if state_store.state.lost_versions:  # the workers serve only the listed credentials
+        context.request_reconcile()
     return Empty()
 
 

@@ -137,6 +137,7 @@ class StateStore:
         self.round = open_round
         self.previous_manifest_json = ""  # of the latest version's parent, after a commit
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
+        self.registry_revision = 0  # increases with each change of `registry`
         self.evaluation_history = EvaluationHistory(history, self.registry)
         self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
         self.training_sites: set[str] = set()  # the enrolled ones that may train
@@ -739,6 +740,7 @@ class StateStore:
 
     def _index_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
+        self.registry_revision += 1
         for site in sites:
             self.registry[site.name] = site
             if (old_site := self.sites.pop(site.name, None)) and old_site.may_train:

@@ -1,0 +1,33 @@
+"""Finds the certificates whose site or operator a restore has lost, which no revocation lists."""
+
+from collections.abc import Callable
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.rpc import Peer
+from blockfed.server.coordinator.records import SITE_PREFIX, ClusterState
+from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
+
+
+class ReaderRegistry:
+    def __init__(self, store: MetadataStore, get_state: Callable[[], ClusterState | None]) -> None:
+        self._store = store
+        self._get_state = get_state
+        # By credential ID: the state's `first_valid_number` when etcd had the site's record.
+        self._confirmed_numbers: dict[str, int] = {}
+
+    async def is_registered(self, peer: Peer) -> bool:
+        """With a state, every route has already checked a named operator's record."""
+        if (state := self._get_state()) is None:
+            return False
+        number = state.first_valid_number  # increases with each loss
+        if peer.access or self._confirmed_numbers.get(peer.credential_id, 0) == number:
+            return True
+        try:
+            value = await self._store.get(SITE_PREFIX + peer.name)
+        except StoreUnavailableError as error:
+            raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
+        if value is None or SiteRecord.decode(value).credential_id != peer.credential_id:
+            return False
+        self._confirmed_numbers[peer.credential_id] = number
+        return True

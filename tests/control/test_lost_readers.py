@@ -1,0 +1,73 @@
+"""A certificate whose site or operator a restore has lost reads no chunk from any node."""
+
+import json
+from types import SimpleNamespace
+
+import pytest
+
+from blockfed import Client
+from blockfed.protocol.sites import SequenceId
+from blockfed.server.cluster.backup import write_backup
+from blockfed.server.coordinator.state.reader_list import ReaderList
+from tests.control.harness import create_cluster
+from tests.control.test_restore import TIMEOUT, move_data_aside, restore_cluster
+from tests.operations.test_access import get_status_code
+from tests.support import wait_until
+
+
+def test_only_registered_readers_get_chunks_after_a_restore(tmp_path):
+    def add_readers(name):
+        directory = tmp_path / f"operator-{name}"
+        cluster.operator.add_operator(name, directory, role="operator", timeout=TIMEOUT)
+        return [directory, cluster.enroll_site(name)]
+
+    def list_serving_nodes(directories):
+        return [
+            node.name
+            for directory in directories
+            for node in cluster.nodes
+            if get_status_code(node, directory, "/v1/chunks", request) == 200
+        ]
+
+    def wait_for_access(directories):
+        expected_count = len(directories) * len(cluster.nodes)
+        wait_until(lambda: len(list_serving_nodes(directories)) == expected_count)
+
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        digests = sorted(cluster.operator.get_record(0, TIMEOUT).chunk_digests)
+        request = json.dumps({"digests": digests}).encode()
+        kept_directories = add_readers("kept")
+        write_backup(cluster.operator, tmp_path / "backup", TIMEOUT)
+        lost_directories = add_readers("lost")
+        lost_directories[1] = lost_directories[1].rename(tmp_path / "lost-site")
+        wait_for_access(lost_directories)
+        move_data_aside(cluster, tmp_path / "survivor")
+
+        restore_cluster(cluster, 10)
+
+        wait_for_access(kept_directories)
+        assert list_serving_nodes(lost_directories) == []
+        lost_directories[0] = lost_directories[0].rename(tmp_path / "lost-operator")
+        new_directories = add_readers("lost")  # the same names, with other credentials
+        with Client(new_directories[1]) as client:
+            assert client.fetch_version(timeout=TIMEOUT).number == 12
+        wait_for_access(new_directories)
+        assert list_serving_nodes(lost_directories) == []
+
+
+@pytest.mark.parametrize(
+    ("lost_versions", "feature_level", "is_sent"),
+    [(((1, 10),), 5, True), (((1, 10),), 4, False), ((), 5, False)],
+)
+def test_list_is_sent_only_after_a_loss_and_until_it_is_reported(
+    lost_versions, feature_level, is_sent
+):
+    state = SimpleNamespace(lost_versions=lost_versions, feature_level=feature_level, operators={})
+    registry = {"site": SimpleNamespace(credential_id="id")}
+    state_store = SimpleNamespace(state=state, registry=registry, registry_revision=1)
+    reader_list = ReaderList(state_store, lambda: SequenceId(1, 1))
+
+    list_id, credential_ids = reader_list.build_fields(None)
+
+    assert (list_id, credential_ids) == ((SequenceId(1, 1), ("id",)) if is_sent else (None, None))
+    assert reader_list.build_fields(SimpleNamespace(reader_list_id=list_id)) == (list_id, None)
