@@ -12,26 +12,48 @@ A site that was large only in a rare block held that block's first round. A refu
 
 | Reference | Now |
 |---|---|
-| Norms | The newest rounds with three sites lower the median. They raise it if they and half of the active sites, those of the last four rounds (S + 1 above 300 medians), exceed its limit. |
-| Counts, with steps | 9 times the larger of the others' total and the count that the steps explain. Refusals keep the former limit, or inflated steps would escape. |
+| Norms, upward | The limit is 300 medians instead of 100 if the newest sites (the newest rounds with three) and half of the active ones (the last four rounds) exceed 100, and most of the newest are within 300. |
+| Norms, downward | A norm that would hold a round of the newest sites is refused. Another site's must also exceed 100 times its own sample. |
+| Counts, with steps | 9 times the larger of the others' total and the count that the steps explain. Only steps raise it above the former limit. Refusals and norm allowances keep that one, or inflated steps would escape. |
 | Samples | Those of sites that are no longer enrolled are omitted at once. |
 | A first round's counts | One within 9 times the median of all the round's sites holds nothing. |
 
-| `norm_histories 20000 300` | Honest updates refused | Versions with a fault | Of a minority |
-|---|---|---|---|
-| Before | 1,078 | 480 | 81 |
-| **Now** | 1,072 | 512 | 80 |
-| With every site absent after four missed rounds | 1,072 | 524 | 80 |
-| With every site absent after one missed round | 1,077 | 537 | 80 |
-| With refused faults among the newest samples | 1,051 | 536 | 79 |
-| The newest samples alone | 930 | 663 | 91 |
+Rounds with a committed fault (F), a refused honest update (R) or a hold (H), with K = 3. "Prototype" replaced the median by the newest sites' norms, and "third" is the third version below.
+
+| History | 0.4.0 | Prototype | Third | **Now** |
+|---|---|---|---|---|
+| 1,000-fold fault at 5 of 10 sites, the others absent, 20 rounds | | 19 F | 19 F | |
+| The same, the others in every second round | | 10 H | 10 H | |
+| 1,000-fold fault at 3 of 10, the others in every sixth round | | 13 F, 3 H | | |
+| The same, in every twentieth | | 18 F, 1 H | 6 F, 1 H | |
+| 200-fold fault at 3 of 10, the others in every fourth round | | 15 F | | |
+| The same, in every sixth | | 16 F | 6 F | 6 F |
+| 200-fold fault at 5 of 10, the others in every second round | | 10 F | 10 F | 10 F |
+| 200-fold restart at 3 of 6, the others absent | 25 R | 1 R | 1 R | 1 R |
+| 200-fold restart at 4 of 9 | 25 R | 1 R | 4 R | 4 R |
+| 1,000-fold restart at 4 of 9 | 25 R | 1 R | 13 R | 25 R |
+| 200-fold restart at 3 of 6, then a returning site's 1,000-fold fault | 4 R | 1 R, 1 F | 1 R, 1 F | 1 R |
+| 1,000-fold fault after a 20-fold decay, beside absent sites | 1 H | 1 H | | |
+| Four honest sites with 500 times the norm of three faster ones, in every sixth of 25 rounds | | 4 R | 4 R | |
+| Five with 200 times, one in each of 20 rounds | | | 16 R | |
+| 1,000-fold fault at a site with 1,000 times the steps and examples, 3 rounds | 1 H (its first) | 3 F | 3 F | |
+
+| `norm_histories 20000 300` | Honest updates refused | Honest contributions held | Versions with a fault | Of a minority |
+|---|---|---|---|---|
+| 0.4.0 | 1,078 | 234 | 480 | 81 |
+| Prototype | 1,051 | 238 | 536 | 79 |
+| Third | 1,072 | 215 | 512 | 80 |
+| **Now** | 1,067 | 217 | 470 | 79 |
+| With a downward limit of 100 medians of the newest sites, not 300 | 1,151 | 213 | 468 | 77 |
+
+One of the 300 histories has one more version with a fault than with 0.4.0: a refusal replaces a hold, which would have expired the absent sites' samples.
 
 **What failed.** Raising the reference after any growth admitted a 1,000-fold fault. The first count rule ignored `max_count_ratio`, so `inf` did not turn it off,
 and it limited counts below 2,000, which the simulation reported. A refused fault among the newest samples restored the old median, so its repetition held the block.
 
 A second independent test, by a model, found three regressions in the first version of this fix:
 
-| Regression | Cause | Now |
+| Regression | Cause | The next version |
 |---|---|---|
 | Three small, fast sites got four large, slow ones refused for good. | The norm came from the newest sites, and the median step count from all. | The lower reference has the newest sites' steps and counts, and is not below a slower active site's own sample. |
 | A fault at three fast sites of ten was committed, or held every round of the others. | One missed round made the other seven absent. | The growth must include half of the active sites. |
@@ -42,22 +64,23 @@ of 40 histories from 56 to 66, above their bound, because a refused fault then e
 
 A third independent test, by a model, found that two of them remained beside sites that submit in every fifth round:
 
-| Regression | Cause | Now |
+| Regression | Cause | The next version |
 |---|---|---|
 | Four sites with 1,500 steps were refused beside three with 5. | Their steps counted as inflated against the newest sites' median. | The bound on steps comes from the median of all sites, if that is higher. |
 | A 1,000-fold fault at three sites of ten was committed, or held every round of the others. | Four missed rounds made the other seven absent. | A growth that would hold a round, above 300 medians, must include half of the sites of the last S + 1 rounds. |
 
-S + 1 rounds for every growth would refuse a 200-fold restart beside departed sites for 13 rounds instead of 4. Two tests required that a 1,000-fold growth at three sites of ten
-passes after four missed rounds, which is the same history as that fault. They now require that of a 300-fold growth, and S + 1 rounds of a 1,000-fold one.
+A review, by a model, found that the third version still admitted faults that 0.4.0 refused, and refused slow sites for good. All three versions *replaced* the median, so each
+exception needed another. Now the median of all samples stays. It can only be tripled, which is below a 1,000-fold fault, and the newest sites only turn a hold into a refusal.
+That deleted the window of S + 1 rounds and the second bound on steps.
 
-**Cost.** A lasting fault of half of the active sites, if no other is among the newest, looks like a restart, and passes after 1 round instead of 25.
-A site that misses four rounds looks absent: a fault of all the others then passes if it is up to 300-fold, and a norm over 100 times theirs needs step counts.
-A larger fault passes after S + 1 missed rounds, and an honest growth of that size is refused for as long after most sites have left.
+**Cost.** A lasting fault of 100 to 300 medians at all of the newest sites passes once half of the active sites have it: it has the norms of the two 200-fold restarts above.
+A larger honest growth beside an absent majority has the norms of a 1,000-fold fault, and is refused for 25 rounds, as in 0.4.0.
 With step counts, each site has its own count limit, so a site whose count jumps can outweigh an already limited, larger one for a round.
 An honest site with over 90% of a block's examples, and no more
 steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.
 
 **Still open.** A true fault in a block's first round holds it once: no earlier sample exists, and the update is accepted and folded before the others arrive.
 A restart is refused for one round, and an inflated count without steps gets 200 medians.
+A 1,000-fold fault at a site with 30 times the steps passes, as in 0.4.0: honest sites with 100 times the steps reach 1,195 medians, and a refused fault becomes its site's sample.
 
-**Tests.** `tests/coordinator/test_guard.py` and `test_guard_samples.py`, which also asserts the bounds of `norm_histories`.
+**Tests.** `tests/coordinator/test_guard.py` and `test_guard_samples.py`, which also asserts that `norm_histories` has no more errors than with 0.4.0; `tests/known_issues/test_first_round_faults.py`.

@@ -14,6 +14,7 @@
 | `audit agreement` names an honest site with another prevalence, and misses shuffled labels among three sites. | `test_bad_sites.py` | [No limit on the cosines](agreement.md) separates them. The alert changes no weight. |
 | After a late revocation or exclusion, the version that is then the best may be deleted. | `test_best_version.py` | Any version can become the best, so only retaining all of them is right. `--best` warns. |
 | An evaluation with over 1,000 times the others' examples is omitted. | `test_residual_errors.py` | [A large site, and a count of tokens](bug-large-evaluation.md) |
+| Refusals reveal the median norm. | `test_bad_sites.py` | [An honest norm of 910 medians, and a 1,000-fold fault](bug-probed-norm-limit.md) |
 | A float32 step onto its own 16-bit cast is not sent. | The same | [A step, and a frozen 16-bit tensor](bug-rounding-as-training.md) |
 
 ## A fix exists, at a cost that was not accepted
@@ -29,7 +30,6 @@
 
 | Bug | Test in | Lead |
 |---|---|---|
-| Refusals reveal the median norm. | `test_bad_sites.py` | Round the limit up to a power of two, as for counts. That admits faults of up to twice the size. |
 | Without `resume_progress`, steps outside an optimizer, or a reload of a tiny tensor, replace held training. | `test_training_loops.py` | Require that call in every round with held training. |
 | A held block's newest steps expire with its oldest. | The same | Keep one delta for each round. |
 | SIGTERM during a validation that swaps weights drops the steps since the snapshot. | The same | `copy_progress` prevents it, at the cost of a copy. |

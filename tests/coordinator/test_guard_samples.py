@@ -21,8 +21,9 @@ from tests.coordinator.test_guard import (
 )
 
 MAX_PERIOD = RoundConfig().max_staleness + 1  # in rounds, of a site whose updates are not stale
-# A growth factor, and the number of rounds for which a site that misses them prevents it.
-GROWTH_CASES = [(300, ACTIVE_ROUND_COUNT), (1000, MAX_PERIOD)]
+LOOKS_LIKE_RESTART = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it has the norms of a restart beside absent sites"
+)
 
 
 def create_block(min_contributors=3):
@@ -100,50 +101,50 @@ def test_norm_of_a_refused_update_does_not_raise_the_limit_of_its_site():
     assert block.commit_round({9: 1000}) == {9: NORM}
 
 
-def test_sudden_growth_of_one_site_is_accepted_once_the_absent_sites_have_expired():
-    results = create_block(1).commit_rounds([200], SAMPLE_LIFETIME_ROUNDS + 2)
+@pytest.mark.parametrize(
+    ("norms", "min_contributors"), [([1000] * 4, 3), ([1000] * 5, 3), ([301] * 5, 3), ([200], 1)]
+)
+def test_sudden_growth_is_accepted_once_the_absent_sites_have_expired(norms, min_contributors):
+    results = create_block(min_contributors).commit_rounds(norms, SAMPLE_LIFETIME_ROUNDS + 2)
 
-    assert results[-2:] == [{0: NORM}, {}]
+    assert results == [dict.fromkeys(range(len(norms)), NORM)] * (SAMPLE_LIFETIME_ROUNDS + 1) + [{}]
 
 
-@pytest.mark.parametrize("site_count", [3, 4, 10])
-@pytest.mark.parametrize(("factor", "round_count"), GROWTH_CASES)
-def test_sudden_growth_of_all_active_sites_is_refused_for_one_round(
-    site_count, factor, round_count
-):
+def test_sudden_growth_of_all_sites_is_refused_for_one_round():
+    assert create_block().commit_rounds([1000] * 10, 2) == [dict.fromkeys(range(10), NORM), {}]
+
+
+@pytest.mark.parametrize(("site_count", "round_count"), [(5, 1), (3, ACTIVE_ROUND_COUNT)])
+def test_300_fold_growth_is_accepted_once_half_of_the_active_sites_have_it(site_count, round_count):
+    results = create_block().commit_rounds([300] * site_count, round_count + 1)
+
+    assert results == [dict.fromkeys(range(site_count), NORM)] * round_count + [{}]
+
+
+def test_common_growth_admits_no_1000_fold_fault_of_a_returning_site():
     block = create_block()
-    block.commit_rounds([1] * site_count, round_count - 1)
+    block.commit_rounds([200] * 5, 3)
 
-    results = block.commit_rounds([factor] * site_count, 2)
-
-    assert results == [dict.fromkeys(range(site_count), NORM), {}]
-
-
-def test_sudden_growth_of_half_of_the_sites_is_refused_for_one_round():
-    assert create_block().commit_rounds([1000] * 5, 2) == [dict.fromkeys(range(5), NORM), {}]
-
-
-@pytest.mark.parametrize(("factor", "round_count"), GROWTH_CASES)
-def test_sudden_growth_is_accepted_once_the_other_sites_are_inactive(factor, round_count):
-    results = create_block().commit_rounds([factor] * 3, round_count + 1)
-
-    assert results == [dict.fromkeys(range(3), NORM)] * round_count + [{}]
+    assert block.commit_round([200] * 5 + [1000]) == {5: NORM}
 
 
 @pytest.mark.parametrize(
-    ("factor", "period"),
+    ("factor", "fast_site_count", "period"),
     [
-        *((1000, period) for period in (2, 3, 4, 5, 6, MAX_PERIOD)),
-        (200, 4),
-        pytest.param(200, 5, marks=pytest.mark.xfail(strict=True, reason="they look absent")),
+        *((1000, n, period) for n in (3, 5) for period in (1, 2, 3, 4, 5, 6, MAX_PERIOD, 24)),
+        (200, 5, 1),
+        (200, 3, 4),
+        pytest.param(200, 3, 5, marks=LOOKS_LIKE_RESTART),
+        pytest.param(200, 5, 2, marks=LOOKS_LIKE_RESTART),
     ],
 )
-def test_fault_of_three_fast_sites_stays_refused_beside_slow_sites(factor, period):
-    rounds = [[factor] * 3 + [1] * 7 * (index % period == 0) for index in range(1, 3 * period)]
+def test_fault_of_fast_sites_stays_refused_beside_slow_sites(factor, fast_site_count, period):
     block = create_block()
 
-    for norms in rounds:
-        assert block.commit_round(norms) == dict.fromkeys(range(3), NORM)
+    for index in range(1, 3 * period):
+        slow_norms = [1] * (10 - fast_site_count) * (index % period == 0)
+        results = block.commit_round([factor] * fast_site_count + slow_norms)
+        assert results == dict.fromkeys(range(fast_site_count), NORM)
 
 
 @pytest.mark.parametrize(
@@ -154,7 +155,8 @@ def test_fault_of_three_fast_sites_stays_refused_beside_slow_sites(factor, perio
         (12, True, 3),
         (2, False, 3),
         (4, False, 3),
-        pytest.param(6, False, 3, marks=pytest.mark.xfail(strict=True, reason="they look absent")),
+        (6, False, 3),
+        (24, False, 3),
     ],
 )
 def test_slow_sites_with_large_norms_are_accepted(period, has_steps, fast_site_count):
@@ -171,6 +173,14 @@ def test_slow_sites_with_large_norms_are_accepted(period, has_steps, fast_site_c
         reports = updates[:fast_site_count] if index % period else updates
         results, ledger = run_round(reports, sites, ledger)
         assert results == {}
+
+
+def test_slow_sites_with_large_norms_are_accepted_one_in_each_round():
+    block = GuardedBlock(8)
+    block.commit_round([1] * 3 + [200] * 5)
+
+    for index in range(10):
+        assert block.commit_round({0: 1, 1: 1, 2: 1, 3 + index % 5: 200}) == {}
 
 
 @pytest.mark.parametrize("period", [5, MAX_PERIOD])
@@ -198,6 +208,24 @@ def test_count_limit_includes_the_sample_of_another_large_site(site):
     assert run_round([create_update(site, 100_000, step_count=100)], parent=ledger)[0] == {}
 
 
+def test_limited_site_does_not_raise_the_count_limit_of_another():
+    updates = [*create_updates(3, step_count=100), create_update("a", 10**6, step_count=100)]
+    _, ledger = run_round(updates)
+
+    results, _ = run_round([create_update("site-0", 10**6, step_count=100)], parent=ledger)
+
+    assert results == {"site-0": 200 * 1000}
+
+
+def test_steps_above_200_medians_earn_no_higher_norm_limit():
+    updates = create_updates(4, step_count=10)
+    _, ledger = run_round([*updates, create_update("large", 10**6, 30, step_count=10**4)])
+
+    faulty_update = create_update("large", 10**6, 1000 * 30, step_count=10**4)
+
+    assert run_round([*updates, faulty_update], parent=ledger)[0] == {"large": NORM}
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a verdict cannot use the open round's other updates"
 )
@@ -205,9 +233,11 @@ def test_restart_of_a_schedule_gets_no_site_refused():
     assert create_block().commit_round([200] * 10) == {}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it looks like the restart of a schedule"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the norms of a fault")
+def test_1000_fold_restart_beside_absent_sites_is_refused_for_one_round():
+    assert create_block().commit_rounds([1000] * 4, 2)[-1] == {}
+
+
 def test_lasting_fault_of_all_active_sites_stays_refused():
     results = create_block().commit_rounds([1000] * 3, MAX_PERIOD + 1)
 
@@ -217,7 +247,11 @@ def test_lasting_fault_of_all_active_sites_stays_refused():
 def test_errors_on_random_histories_are_within_their_bounds():
     totals = check_histories(20_000, 40)
 
-    assert totals["versions with a fault"] <= 0.06 * totals["faulty updates"]  # for these seeds
+    # The counts of release 0.4.0 for these seeds
+    assert totals["versions with a fault"] <= 47
+    assert totals["versions with a fault of a minority"] <= 23
+    assert totals["honest updates refused"] <= 243
+    assert totals["honest contributions held"] <= 63
 
 
 def test_ledger_with_the_drift_of_release_031_sets_limits():

@@ -7,6 +7,7 @@ import numpy as np
 
 MIN_SAMPLE_COUNT = 3
 ACTIVE_ROUND_COUNT = 4  # a site is active if it has reported in that many rounds with reports
+HOLD_FACTOR = 3  # on `max_norm_ratio`: by default 300, between honest sites and a 1,000-fold fault
 ORDINARY_STEP_RATIO = 2
 ORDINARY_SIZE_RATIO = 5
 # With momentum 0.9, 100 steps go up to 910 times as far as one. With the default ratio, this
@@ -27,34 +28,27 @@ def compute_median(samples: Collection[float], min_sample_count: int) -> float |
     return float(np.partition(np.fromiter(samples, np.float64, len(samples)), index)[index])
 
 
-def select_newest_norms(
-    norms: Mapping[str, float], ages: Mapping[str, int], min_round_count: int = 1
-) -> dict[str, float]:
-    """Return the positive norms of the newest rounds that have `MIN_SAMPLE_COUNT` sites."""
-    norms = {site: norm for site, norm in norms.items() if norm > 0}
-    newest_ages = sorted(ages.get(site, 0) for site in norms)[:MIN_SAMPLE_COUNT]
+def select_newest_sites(
+    sites: Collection[str], ages: Mapping[str, int], min_round_count: int = 1
+) -> set[str]:
+    """Return the `sites` of the newest rounds that have `MIN_SAMPLE_COUNT` of them."""
+    newest_ages = sorted(ages.get(site, 0) for site in sites)[:MIN_SAMPLE_COUNT]
     max_age = max([min_round_count - 1, *newest_ages])
-    return {site: norm for site, norm in norms.items() if ages.get(site, 0) <= max_age}
+    return {site for site in sites if ages.get(site, 0) <= max_age}
 
 
-def raise_median_norm(
-    median: float,
-    newest_norms: Collection[float],
-    active_norms: Collection[float],
-    max_ratio: float,
-) -> float:
-    """Replace `median` if all `newest_norms` and at least half of `active_norms` exceed its limit.
+def has_common_growth(norms: Mapping[str, float], ages: Mapping[str, int], limit: float) -> bool:
+    """Return whether the newest sites, and half of the active ones, have all outgrown `limit`.
 
-    Any smaller growth would admit a fault.
+    A growth beyond `HOLD_FACTOR` times `limit` has the norms of a fault, and does not count.
     """
-    upper_median = sorted(active_norms)[len(active_norms) // 2]
-    return min(newest_norms) if min(upper_median, *newest_norms) > max_ratio * median else median
-
-
-def find_largest_ordinary_norm(norms: Collection[float], max_ratio: float) -> float:
-    """Return the largest norm within the limit of `norms`, which include refused faults."""
-    limit = max(1, max_ratio) * sorted(norms)[(len(norms) - 1) // 2]
-    return max(norm for norm in norms if norm <= limit)
+    sites = [site for site, norm in norms.items() if norm > 0]
+    active_norms = sorted(norms[s] for s in select_newest_sites(sites, ages, ACTIVE_ROUND_COUNT))
+    newest_norms = sorted(norms[s] for s in select_newest_sites(sites, ages))
+    return (
+        min(newest_norms[0], active_norms[len(active_norms) // 2]) > limit
+        and newest_norms[len(newest_norms) // 2] <= HOLD_FACTOR * limit
+    )
 
 
 def compute_count_median(counts: Collection[float], max_ratio: float) -> float:
@@ -132,7 +126,9 @@ class CountLimit:
         `expected_count` is the site's step count times the sites' median examples per step.
         `own_sample` is the site's entry in `counts`.
         """
-        if expected_count:
-            other_total = self._total - min(own_sample, self.ordinary_limit)
-            return max(self._ratio * max(other_total, expected_count), self._min_limit)
-        return max(self.ordinary_limit, MAX_TOTAL_RATIO * self._other_total)
+        limit = max(self.ordinary_limit, MAX_TOTAL_RATIO * self._other_total)
+        if not expected_count:
+            return limit
+        other_total = self._total - min(own_sample, self.ordinary_limit)
+        limit = min(limit, self._ratio * other_total)
+        return max(limit, self._ratio * expected_count, self._min_limit)
