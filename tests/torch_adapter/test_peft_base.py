@@ -154,12 +154,10 @@ def test_many_changes_of_the_size_of_rounding_errors_are_a_change():
     [
         "reload copy merge",
         "reload step merge",
-        pytest.param(
-            "merge reload",
-            marks=pytest.mark.xfail(
-                strict=True, raises=ChangedConstantError, reason="it equals a small permanent merge"
-            ),
-        ),
+        "merge reload",
+        "step merge step step reload",
+        "step step step reload merge",
+        "step merge adapter_reload",
     ],
 )
 def test_reload_of_the_initial_adapter_and_an_undone_merge_are_no_change(cluster, site, order):
@@ -174,6 +172,8 @@ def test_reload_of_the_initial_adapter_and_an_undone_merge_are_no_change(cluster
                 continuous_site.finish_step(example_count=8)
             elif action == "reload":  # as by a learning rate finder
                 model.load_state_dict(state, strict=False)
+            elif action == "adapter_reload":
+                model.load_state_dict({k: x for k, x in state.items() if "lora" in k}, strict=False)
             elif action == "copy":
                 continuous_site.copy_progress()
                 train_step(model)
@@ -183,6 +183,26 @@ def test_reload_of_the_initial_adapter_and_an_undone_merge_are_no_change(cluster
     cluster.close_round()
 
     assert has_trained_adapter(site)
+
+
+@pytest.mark.parametrize("resets_both_matrices", [False, True])
+def test_small_merge_after_a_reload_raises(cluster, site, resets_both_matrices):
+    model = build_model()
+    layer = model.base_model.model.layers[0]
+    with contextlib.closing(join_federation(model, site, timeout=TIMEOUT)) as loop:
+        training_round = next(loop)
+        state = {name: x.clone() for name, x in model.state_dict().items()}
+        for index in range(4):
+            if index == 2:
+                model.load_state_dict(state)
+            train_step(model)
+        get_base_weight(model).data *= 1 + 2**-22
+        nn.init.zeros_(layer.lora_B["default"].weight)
+        if resets_both_matrices:
+            layer.reset_lora_parameters("default", True)
+
+        with pytest.raises(ChangedConstantError):
+            training_round.submit(COUNTS)
 
 
 def test_merge_of_scales_that_round_to_one_raises(tmp_path):

@@ -18,6 +18,8 @@ class ResetCheck:
         # For each tensor, whether its run is all zeros and whether it is all ones.
         self._loaded_flags = self._last_flags = torch.empty(0, device="cpu")
         self._reset_flags: Tensor | None = None  # those that have become true
+        # The runs of the load, and for each whether the last sample had it.
+        self._loaded_sample = self._was_loaded = torch.empty(0, device="cpu")
         self._has_step = False  # since the last `finish_step`
         observe_step_starts(self)
         observe_steps(self)
@@ -47,7 +49,7 @@ class ResetCheck:
             self._sampler.release_views()
 
     def has_reset(self) -> bool:
-        """Return whether a matrix has become zeros, as LoRA's, or ones, as IA3's."""
+        """Return whether a matrix has become zeros, as LoRA's, or ones, except by a reload."""
         self._take_sample()
         return self._reset_flags is not None and bool(self._reset_flags.any())
 
@@ -73,6 +75,13 @@ class ResetCheck:
         flags = torch.stack((sample == 0, sample == 1)).all(2)
         if self._reset_flags is None:
             self._loaded_flags, self._reset_flags = flags.cpu(), torch.zeros_like(flags)
+            self._loaded_sample, self._was_loaded = sample, torch.ones_like(flags[0])
         else:
-            self._reset_flags = self._reset_flags.to(flags) | (flags & ~self._last_flags.to(flags))
+            self._loaded_sample = self._loaded_sample.to(sample)
+            is_loaded = (sample == self._loaded_sample).all(1)
+            # A reload also returns the adapter's other matrix, which a reset keeps or draws anew.
+            has_returned = is_loaded & ~self._was_loaded.to(flags) & ~flags.any(0)
+            is_reload = is_loaded & (has_returned.any() | is_loaded.all())
+            new_flags = flags & ~self._last_flags.to(flags) & ~is_reload
+            self._reset_flags, self._was_loaded = self._reset_flags.to(flags) | new_flags, is_loaded
         self._last_flags = flags
