@@ -32,7 +32,15 @@ A write is ignored for an element if it scaled a neighbor by the same factor, wi
 A larger factor must count: an average from a start of zeros is an exact scaling. Counting only writes toward the start was rejected, because it would miss a copy that
 took more steps than the held round. The test also suspected `abs_()` for complex parameters, but `build_schema` refuses those unless they are constants.
 
-**Cost.** In a held round without `resume_progress`, two reads of 768 elements of each tensor in each step, without a device synchronization. A program that rewrites
-most elements between steps in another way, as with noise or an orthogonalization, must now call `resume_progress`. Releases up to 0.4.0 ignore the new metadata.
+**A third pass.** Noise, and decay or normalization in 16 bits, still raised, although release 0.4.0 accepted them (a review of the known issues, by a model).
+Neighbors are now compared within the dtype's epsilon, and the sums must correlate with the progress, with a t statistic above 5 in either direction.
+A tensor with under 16 changed elements has no such statistic, and its reload was silent. It now raises if a write between steps returns it exactly to a nonzero start,
+from at least half of its progress. A clamp only returns what a step has moved past the start. An average of such a tensor alone remains unnoticed.
+
+**Raising for steps outside an optimizer failed.** Without `resume_progress`, they replace the held training, with a warning. With an error in `submit` instead, three programs in
+`test_held_progress.py` ended at their first held round: one that trains a deep copy, one that builds its master weights in each round, and handwritten steps. All three send a right update today.
+Adding their change to the progress would triple the update of `test_held_rounds_do_not_multiply_the_update`. The change was undone.
+
+**Cost.** In a held round without `resume_progress`, two reads of 768 elements of each tensor in each step, without a device synchronization. Releases up to 0.4.0 ignore the new metadata.
 
 **Test.** `tests/torch_adapter/test_replaced_training.py`, and the case `out_of_memory` in `test_device_transfers.py`.

@@ -18,7 +18,7 @@ still reveal one example if a trainer repeats its last logged value.
 **What failed in the rule for resets.** A second independent test, by a model, found two faults. Their tests are in `test_peft_base.py`.
 
 - A learning rate finder zeroed the adapter again, and an undone merge later in the round raised. A reset now has the whole base read at the next check: after
-  step 1, 2, 4 and so on, or in `copy_progress`. Without a drift it is forgotten. A drift that precedes that check still raises, in a round that began with a zero adapter.
+  step 1, 2, 4 and so on, or in `copy_progress`. Without a drift it is forgotten. A drift that preceded that check still raised, until [a reload was recognized](bug-reload-as-merge.md).
 - IA3's reset writes ones, and scales near 1 change no bit of a bfloat16 base. Looking for a write failed, because PEFT's `.data.copy_` changes neither the address
   nor the version counter. Ones now count as a reset, and raise even without a drift if the version has other scales and their layer has constants.
   Such a merge in a round that began with ones is not found: it equals a reload, and undoes no version.

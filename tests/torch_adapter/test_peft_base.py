@@ -205,16 +205,40 @@ def test_small_merge_after_a_reload_raises(cluster, site, resets_both_matrices):
             training_round.submit(COUNTS)
 
 
-def test_merge_of_scales_that_round_to_one_raises(tmp_path):
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals an undone merge")
+def test_small_merge_before_a_reload_raises(cluster, site):
+    model = build_model()
+    with contextlib.closing(join_federation(model, site, timeout=TIMEOUT)) as loop:
+        training_round = next(loop)
+        state = {name: x.clone() for name, x in model.state_dict().items() if "lora" in name}
+        for _ in range(2):
+            train_step(model)
+        get_base_weight(model).data *= 1 + 2**-22
+        model.load_state_dict(state, strict=False)
+
+        with pytest.raises(ChangedConstantError):
+            training_round.submit(COUNTS)
+
+
+EQUALS_RELOAD = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="it equals a reload"
+)
+
+
+@pytest.mark.parametrize("loaded_scale", [1.001, pytest.param(1.0, marks=EQUALS_RELOAD)])
+def test_merge_of_scales_that_round_to_one_raises(tmp_path, loaded_scale):
     config = peft.IA3Config(target_modules=["0"], feedforward_modules=[])
     model = peft.get_peft_model(nn.Sequential(nn.Linear(WIDTH, WIDTH)).bfloat16(), config)
     layer, paths = model.base_model.model[0], (tmp_path / "federation.toml", tmp_path / "model")
-    layer.ia3_l["default"].data = torch.full((WIDTH, 1), 1.001)
+    layer.ia3_l["default"].data = torch.full((WIDTH, 1), loaded_scale)
     write_initial_model(model, paths[1], paths[0])
     with LocalCluster(*paths, tmp_path, replica_count=1, worker_count=1) as cluster:
         loop = join_federation(model, cluster.enroll_site("site"), timeout=TIMEOUT)
         with contextlib.closing(loop):
             training_round = next(loop)
+            if loaded_scale == 1:
+                (-layer.ia3_l["default"].sum()).backward()
+                torch.optim.SGD(layer.ia3_l.values(), lr=0.001).step()
             layer.merge()
             layer.reset_ia3_parameters("default")
 

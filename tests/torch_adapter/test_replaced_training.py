@@ -70,6 +70,8 @@ CONSTRAINTS = {
     "normalize_rows": nn.functional.normalize,
     "normalize_columns": lambda x: nn.functional.normalize(x, dim=0),
     "center": lambda x: x - x.mean(1, keepdim=True),
+    "noise": lambda x: x + STEP_SIZE * torch.randn_like(x),
+    "orthogonalize": lambda x: torch.mm(*torch.linalg.svd(x)[::2]),
 }
 
 
@@ -102,6 +104,77 @@ def test_edit_without_a_stale_copy_continues_held_training(tmp_path, edit):
     steps = run_two_rounds(tmp_path, model, train_model)
 
     assert steps["weight"] == pytest.approx(results[1] / STEP_SIZE, abs=0.1)
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16], ids=str)
+@pytest.mark.parametrize("edit", ["decay", "normalize_rows"])
+@pytest.mark.parametrize("scale", [0, 1])
+def test_constraint_in_16_bits_continues_held_training(tmp_path, edit, dtype, scale):
+    def train_model(is_held):
+        optimizer = torch.optim.SGD([model.weight], 1)
+        for _ in range(4 if is_held else 40):
+            model.weight.grad = gradient
+            optimizer.step()
+            model.weight.data.copy_(CONSTRAINTS[edit](model.weight.data))
+        results.append(float(model.weight.detach().float().mean() - start.mean()))
+
+    model, results = create_model(weight=(16, 16)), []
+    start = CONSTRAINTS[edit](model.weight.data * scale).to(dtype).float()
+    model.weight.data.copy_(start)
+    gradient = (-0.01 * (1 + start.sign() + torch.rand(16, 16))).to(dtype)
+
+    steps = run_two_rounds(tmp_path, model, train_model, dtype=dtype)
+
+    assert steps["weight"] == pytest.approx(results[1] / STEP_SIZE, abs=0.1)
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.float16], ids=str)
+@pytest.mark.parametrize("step_size", [0.001, 0.01])
+def test_average_from_the_round_start_raises_in_16_bits(tmp_path, dtype, step_size):
+    def train_model(is_held):
+        start, optimizer = model.weight.detach().clone(), torch.optim.SGD([model.weight], step_size)
+        for _ in range(4):
+            model.weight.grad = torch.randn_like(start)
+            optimizer.step()
+        if not is_held:
+            model.weight.data.lerp_(start, 0.5)
+
+    model = create_model(weight=(64, 64))
+    with expect_error_unless(is_resumed=False):
+        run_two_rounds(tmp_path, model, train_model, dtype=dtype)
+
+
+@pytest.mark.parametrize("later_step_count", [0, 4])
+@pytest.mark.parametrize("size", [1, 2])
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_reload_of_a_tiny_tensor_keeps_its_held_training(
+    tmp_path, is_resumed, size, later_step_count
+):
+    def train_model(is_held):
+        start = model.bias.detach().clone()
+        take_steps(model.weight, 4)
+        if not is_held:
+            model.bias.data.copy_(start)
+        take_steps(model.bias, 4 if is_held else later_step_count)
+
+    model = create_model(weight=(16, 16), bias=(size,))
+    with expect_error_unless(is_resumed):
+        steps = run_two_rounds(tmp_path, model, train_model, is_resumed=is_resumed)
+
+        assert steps == {"weight": 8, "bias": (4 + later_step_count) * size / 2}
+
+
+def test_tiny_tensor_that_is_clamped_at_its_start_is_no_reload(tmp_path):
+    def train_model(is_held):
+        take_steps(model.weight, 4)
+        optimizer = torch.optim.SGD([model.scale], STEP_SIZE, maximize=not is_held)
+        for _ in range(4 if is_held else 8):
+            take_steps(model.scale, 1, optimizer)
+            model.scale.data.clamp_(min=minimum)
+
+    minimum = (model := create_model(weight=(16, 16), scale=(1,))).scale.item()
+
+    assert run_two_rounds(tmp_path, model, train_model) == {"weight": 8, "scale": 0}
 
 
 @pytest.mark.parametrize("edit", ["clamp", "prune", "unchecked"])
@@ -352,7 +425,30 @@ def test_update_that_the_study_end_refuses_is_kept_for_its_resumption(own_federa
                 assert not site.is_paused
     federation.operator.resume_study(TIMEOUT)
 
-    assert read_next_job(directory)[1] == [1, 1, 0]
+    assert read_next_job(directory) == ([1, 1, 0], [1, 1, 0])
+
+
+@pytest.mark.parametrize("is_continuous", [False, True])
+def test_steps_that_the_study_end_refuses_are_halved_in_a_changed_block(
+    own_federation, caplog, is_continuous
+):
+    federation = own_federation
+    model, directory = StepModel(), federation.enroll_site()
+    with contextlib.ExitStack() as stack:
+        if is_continuous:
+            site = stack.enter_context(join_continuously(model, directory, step_model.COUNTS))
+            train_steps(site, model, [0])
+        else:
+            training_round = stack.enter_context(enter_round(model, directory))
+            train_step(model, 0)
+        for _ in range(2):
+            federation.submit_rare_update()
+        federation.operator.finish_study(TIMEOUT)
+        assert is_continuous or training_round.submit(step_model.COUNTS) is None
+    federation.operator.resume_study(TIMEOUT)
+
+    assert read_next_job(directory) == ([1, 0, 0], [0.5, 0, 0])
+    assert "is dropped" not in caplog.text
 
 
 def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path, monkeypatch):

@@ -7,6 +7,7 @@ import sys
 
 import pytest
 import torch
+from safetensors.torch import load_file
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import DTensor
@@ -128,6 +129,22 @@ def test_unsent_steps_end_normally_and_so_does_a_later_job(federation):
     assert [r.is_finished for r in join_federation(model, site_directory, timeout=TIMEOUT)] == [
         True
     ]
+
+
+@pytest.mark.parametrize("step_count", [0, 1, 3])
+def test_job_at_a_finished_study_saves_only_a_fine_tuning(federation, step_count):
+    """A program that calls no `finish_step` trains its private block on purpose."""
+    model, site_directory = StepModel(), federation.enroll_site()
+    with join_continuously(model, site_directory, COUNTS, timeout=TIMEOUT) as site:
+        train_steps(site, model, [0])
+    federation.operator.finish_study(TIMEOUT)
+
+    with join_continuously(model := StepModel(), site_directory, COUNTS, timeout=TIMEOUT) as site:
+        train_steps(site, model, [1] * step_count)
+        train_step(model, 2)
+
+    saved_values = load_file(site_directory / "private.safetensors")["local"]
+    assert saved_values[:3].tolist() == [1, 0, int(not step_count)]
 
 
 def test_both_loops_see_a_pause(federation):

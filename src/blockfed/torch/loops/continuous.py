@@ -133,6 +133,7 @@ class ContinuousSite:
         self._is_running = False  # from the end of the entry until the last submission
         self._is_consistent = True  # False in a merge or snapshot, and after its interruption
         self._holds_whole_version = False
+        self._was_finished_on_entry = False
         self._has_final_step = False  # a `finish_step` has returned with `is_finished`
         self._is_exit_shared = False  # every rank leaves the block after the same step
         self._exit_started_at: float | None = None
@@ -184,6 +185,8 @@ class ContinuousSite:
                 "or after it has raised an error; enter a new block"
             )
         started_at = time.monotonic()
+        if self._was_finished_on_entry and self._ranks.is_owner:
+            self._runner.progress.session.has_left_boundary = True  # the private blocks are final
         self._runner.finish_step()
         if self.is_finished:
             termination.finish_step(started_at - self._step_started_at)
@@ -300,6 +303,7 @@ class ContinuousSite:
             resources.callback(runner.progress.session.save_after_interruption)
         self._load_version()
         self._load_final_version()
+        self._was_finished_on_entry = self.is_finished
         blocks = runner.parameter_blocks
         resources.enter_context(mask_steps(self._model, blocks, lambda: runner.limited_blocks))
         if not self.is_finished:

@@ -447,7 +447,7 @@ class TrainingRound:
             return
         if refusal.is_study_finished:  # a resumed study takes the training
             record = self._describe_training(update.parameter_blocks, update.step_count)
-            unsent = self._read_module(record, is_copied=True)
+            unsent = self._read_module(record.record_study_end(progress.base), is_copied=True)
             progress.saved = add_omitted_blocks(unsent, omitted, session.binding.schema)
             self._has_completed_submit, session.pending_submissions = True, []
         elif submission:  # otherwise it was never sent, and the earlier progress remains valid

@@ -1,8 +1,9 @@
 """Finds the held parameters, or this rank's shards of them, that a program has overwritten.
 
 Without `resume_progress`, an average or a copy from the round's start lacks the held training. It
-changes most elements between two steps, unlike clipping or pruning, and each by its own amount,
-unlike weight decay, normalization or centering. Only samples are read.
+changes most elements between two steps, unlike clipping or pruning; each by its own amount, unlike
+weight decay, normalization or centering; and along that training, unlike noise. A tensor that is
+too small for those statistics must return to its start exactly. Only samples are read.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ from blockfed.torch.tensors.arrays import get_local_values
 
 SAMPLE_SIZE = 256  # the elements with the most progress
 MAX_EDIT_RATIO = 0.1  # the sum of an element's edits, over its progress
+MIN_T_STATISTIC = 5  # of the regression of those sums on the progress
 
 
 @dataclass
@@ -31,8 +33,10 @@ class _Sample:
 
     parameter: Tensor
     indexes: Tensor
+    start: Tensor  # the values without the progress
     progress: Tensor
     edits: Tensor  # their sum, for row 0
+    is_reloaded: Tensor
     values: Tensor | None = None  # as of the last read
 
     def read_values(self) -> Tensor:
@@ -40,27 +44,45 @@ class _Sample:
         return values.take(self.indexes.to(values.device)).to(self.progress)
 
     def record_edit(self) -> None:
-        """A return to the start can scale small values, and shifts those with equal progress."""
         if self.values is None:
             return
         previous, self.values = self.values, self.read_values()
-        changes, ratios = self.values - previous, self.values / previous
-        is_scaled = (ratios[1:] - ratios[0]).abs() <= TOLERANCE
-        is_scaled &= (ratios[0] - 1).abs() < MAX_EDIT_RATIO
-        is_shifted = (changes[1:] - changes[0]).abs() <= TOLERANCE * previous.abs().amax(0)
-        is_shifted &= ~torch.isclose(self.progress[1:], self.progress[0], MAX_EDIT_RATIO, 0)
-        self.edits = self.edits + changes[0].masked_fill((is_scaled | is_shifted).any(0), 0)
+        tolerance = max(TOLERANCE, torch.finfo(self.parameter.dtype).eps)
+        if len(self.edits) < MIN_ELEMENT_COUNT:
+            self._record_reload(previous[0], self.values[0], tolerance)
+        else:
+            self._add_changes(previous, self.values, tolerance)
 
     @property
     def is_overwritten(self) -> bool:
-        is_edited = self.edits.abs() > MAX_EDIT_RATIO * self.progress[0].abs()
-        return 2 * int(is_edited.count_nonzero()) > len(is_edited)
+        edits, progress = self.edits.cpu().double(), self.progress[0].cpu().double()
+        is_edited = edits.abs() > MAX_EDIT_RATIO * progress.abs()
+        if 2 * int(is_edited.count_nonzero()) <= len(edits):
+            return bool(self.is_reloaded)
+        share = float((edits @ progress).square() / (edits @ edits) / (progress @ progress))
+        return share * (len(edits) - 1) > MIN_T_STATISTIC**2 * (1 - share)
+
+    def _record_reload(self, previous: Tensor, values: Tensor, tolerance: float) -> None:
+        """A clamp returns only what a step has moved past the start, and pruning only to zero."""
+        start, progress = self.start[0], self.progress[0]
+        had_progress = ((previous - start) / progress > 0.5) & (start != 0)
+        had_progress &= progress.abs() > 2 * tolerance * start.abs()
+        self.is_reloaded = self.is_reloaded | ((values == start).all() & had_progress.any())
+
+    def _add_changes(self, previous: Tensor, values: Tensor, tolerance: float) -> None:
+        """A return to the start can scale small values, and shifts those with equal progress."""
+        changes, ratios = values - previous, values / previous
+        is_scaled = (ratios[1:] - ratios[0]).abs() <= tolerance
+        is_scaled &= (ratios[0] - 1).abs() < MAX_EDIT_RATIO
+        is_shifted = (changes[1:] - changes[0]).abs() <= tolerance * previous.abs().amax(0)
+        is_shifted &= ~torch.isclose(self.progress[1:], self.progress[0], MAX_EDIT_RATIO, 0)
+        self.edits = self.edits + changes[0].masked_fill((is_scaled | is_shifted).any(0), 0)
 
 
 def _add_neighbors(indexes: Tensor, shape: torch.Size) -> Tensor:
     """A tensor with one row or column counts as one row."""
     size = shape.numel()
-    width = size // shape[0] if 1 < shape[0] < size else size
+    width = size // shape[0] if shape and 1 < shape[0] < size else size
     row_neighbors = indexes - indexes % width + (indexes + 1) % width
     column_neighbors = (indexes + width) % size if width < size else row_neighbors
     return torch.stack([indexes, row_neighbors, column_neighbors])
@@ -80,15 +102,19 @@ class OverwriteCheck:
             if path not in starts or not parameter.requires_grad:  # as a momentum encoder does not
                 continue
             values = get_local_values(parameter)
-            if id(parameter) in linked_ids or values.numel() < MIN_ELEMENT_COUNT:
+            if id(parameter) in linked_ids:
                 continue
-            progress = (values.cpu() - starts[path].to(values.dtype)).flatten()
+            start = starts[path].to(values.dtype).flatten()
+            progress = values.cpu().flatten() - start
             if count := int(progress.count_nonzero()):
                 indexes = progress.abs().topk(min(count, SAMPLE_SIZE)).indices
                 indexes = _add_neighbors(indexes, values.shape)
                 dtype = torch.promote_types(values.dtype, torch.float32)
-                progress = progress[indexes].to(values.device, dtype)
-                sample = _Sample(parameter, indexes.to(values.device), progress, progress[0] * 0)
+                start, progress = (x[indexes].to(values.device, dtype) for x in (start, progress))
+                zeros = progress[0] * 0
+                sample = _Sample(
+                    parameter, indexes.to(values.device), start, progress, zeros, zeros.any()
+                )
                 self._samples[path] = sample
                 sample.values = sample.read_values()
 

@@ -103,6 +103,10 @@ class ProgressRecord(Record):
             kept_examples=self.trained_examples | self.kept_examples,
         )
 
+    def record_study_end(self, base: Version) -> Self:
+        """The study's end has refused the unsent training. A changed block is still carried."""
+        return self.replace(kept_blocks=self.record_offer(base).kept_blocks)
+
     def record_later_training(
         self, blocks: Collection[str], examples: BlockExamples, step_count: int
     ) -> Self:
@@ -198,6 +202,8 @@ def plan_merge(
             reasons[name] = expiry_reason
         else:
             kept_blocks[name] = block
+    for name in trained_blocks.difference(source.kept_examples):  # all of its training is carried
+        reasons.pop(name, None)
     source = source.replace(update_id=None, kept_blocks=kept_blocks, trained_blocks=trained_blocks)
     return MergePlan(source.select_blocks(source.blocks), version.id, False, drop_reason, reasons)
 

@@ -160,6 +160,8 @@ class SiteSession:
 
     def save_interim_private_blocks(self) -> None:
         """Call it at a boundary. It loads nothing, and logs an error instead of raising it."""
+        if self.has_left_boundary:
+            return
         model = self.binding.model
         with log_save_errors("the private blocks were not saved"):
             tensors = self._find_private_tensors()

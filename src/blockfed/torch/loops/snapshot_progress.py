@@ -218,6 +218,8 @@ class SnapshotProgress(SiteProgress):
             except StaleWeightsError as error:
                 log_drop(stale_blocks := copied_blocks.intersection(error.blocks), str(error))
                 record = record.select_blocks(record.blocks - stale_blocks)
+        if self.transfer and self.transfer.is_unsent:
+            record = record.record_study_end(self.base)
         schema = session.binding.schema  # after a snapshot, only its file has the base
         base = self.base.tensors or UnchangedArrays(schema, self.base, schema.tensors)
         return attach_values(record, schema, values, lambda name: convert_to_tensor(base[name]))
