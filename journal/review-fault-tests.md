@@ -88,7 +88,12 @@ A model compared the checks with those of 0.3.1, and with the rules of 0.4.1. No
 | One private step after a rank's failure under Lightning's launcher or FSDP2, which the first boundary saves anyway | Two steps. |
 | A test that asserted the error instead of the right result | An expected failure stands beside it: `ModelPruning`, two normalizations, three ambiguous loaders. |
 | No test of a 10,000-fold growth of all counts, or of a late worker after the restore of a 0.3.0 backup | Each has an expected failure. |
+| A stale persisted update, although its region had returned early | The loss also lasted until at most two rounds before the last one in which the update could count. |
+| A sparse pack, for good | `test_pack_compaction.py` ends the training, and then permits none. It fails without the compaction. Random schedules are too short for that: eight seeds met a bound of 32 times the needed bytes without any compaction. |
+| An archived version without its steps, in whatever form | `is_disk_minimal` requires that its chunks are stored whole, which is why it needs no steps. |
+| Growing packs, which `test_endurance.py` waits for before it measures | The simulation measures the chunks' bytes throughout 30 rounds, without a wait. |
+| No test of a worker that was down under a leader of 0.2.0 | It has its expected failure again. |
 
-**Still looser.** On real processes, a region that returns just before the staleness limit still excuses its persisted updates, because a replay
-has no time bound on a loaded machine. `test_persisted_update_counts_once_its_region_returns` requires the replay in virtual time.
-`is_disk_minimal` accepts a sparse pack. A bound of 32 times its needed bytes was tried and removed: without any compaction, eight seeds still met it.
+**Still looser.** On real processes, a region has those two rounds to start, because a replay has no time bound on a loaded machine.
+`test_persisted_update_counts_once_its_region_returns` requires the replay in virtual time. The auditor still counts a chunk that a step
+rebuilds from a damaged base: it has the right digest, so that rule accepts no wrong byte.

@@ -3,6 +3,7 @@
 import functools
 import json
 import re
+from collections import Counter
 
 import numpy as np
 
@@ -18,6 +19,7 @@ from blockfed.server.coordinator.records import (
     PersistedUpdate,
 )
 from blockfed.testing.faults.chunk_files import (
+    INDEX_ENTRY,
     StoredPayload,
     parse_file,
     read_payloads,
@@ -28,6 +30,10 @@ from blockfed.testing.history.events import OPERATOR
 
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _parse_file = functools.lru_cache(1024)(parse_file)
+
+
+def is_pack(file_name):
+    return file_name.endswith(".pack")
 
 
 def _rebuild_despite_damage(payloads, damaged_files):
@@ -98,9 +104,30 @@ class Auditor:
         return self._list_required_digests() | available_steps <= files[node].keys()
 
     def is_disk_minimal(self, node):
-        """Return whether each file has something that a retained version needs."""
-        kept_digests = self._list_required_digests() | self._list_lossy_steps()
+        """Return whether each file is needed, and each archived version needs no step."""
         payloads = read_payloads(node.disk.directory)
+        needed_payloads, kept_digests = self._select_needed_payloads(payloads)
+        names = [path.name for path in node.disk.directory.rglob("*")]
+        archived_numbers = self.state.archived_versions - self.state.recent_versions
+        whole_digests = {payload.digest for payload in payloads}
+        return (
+            {p.file_name for p in needed_payloads}.issuperset(n for n in names if is_pack(n))
+            and kept_digests.issuperset(DIGEST_PATTERN.findall(" ".join(names)))
+            and all(self.versions[n].chunk_digests <= whole_digests for n in archived_numbers)
+        )
+
+    def list_sparse_packs(self, node):
+        """Return the names of the packs of which the retained versions need less than half."""
+        payloads, surplus_bytes = read_payloads(node.disk.directory), Counter()
+        needed_payloads, _ = self._select_needed_payloads(payloads)
+        for payload in payloads:
+            size = len(payload.content) + INDEX_ENTRY.size
+            surplus_bytes[payload.file_name] += -size if payload in needed_payloads else size
+        return {name for name, size in surplus_bytes.items() if size > 0 and is_pack(name)}
+
+    def _select_needed_payloads(self, payloads):
+        """Also return the digests of what the retained versions need, including chains' bases."""
+        kept_digests = self._list_required_digests() | self._list_lossy_steps()
         whole_digests, needed = {payload.digest for payload in payloads}, set()
         while (
             steps := {p for p in payloads if p.result_digest in kept_digests - whole_digests}
@@ -108,11 +135,7 @@ class Auditor:
         ):
             needed |= steps
             kept_digests |= {step.base_digest for step in steps}
-        kept_names = {p.file_name for p in payloads if p in needed or p.digest in kept_digests}
-        names = [path.name for path in node.disk.directory.rglob("*")]
-        return kept_names.issuperset(
-            name for name in names if name.endswith(".pack")
-        ) and kept_digests.issuperset(DIGEST_PATTERN.findall(" ".join(names)))
+        return needed | {p for p in payloads if p.digest in kept_digests}, kept_digests
 
     def read_intact_files(self, node, extra_files=()):
         """Return the chunks and records that the durable files of `node` yield, by digest."""

@@ -20,13 +20,22 @@ from tests.deterministic.test_persistence import get_context
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 from tests.deterministic.test_witnesses import copy_replicas, crash_replicas, start_replicas
 
+LOST_WORKER_MARK = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 stores no lost worker"
+)
 LATE_WORKER_MARK = pytest.mark.xfail(
     strict=True, raises=pytest.fail.Exception, reason="a snapshot of release 0.3.0 lists no workers"
 )
 
 
-@pytest.mark.parametrize("stored_level", [1, *range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION)])
-def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level):
+@pytest.mark.parametrize(
+    ("stored_level", "has_observations"),
+    [
+        *((level, True) for level in (1, *range(MIN_PROTOCOL_VERSION, PROTOCOL_VERSION))),
+        pytest.param(1, False, marks=LOST_WORKER_MARK),
+    ],
+)
+def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level, has_observations):
     async def scenario(simulation):
         cluster, auditor = simulation.cluster, simulation.auditor
         level = max(stored_level, MIN_PROTOCOL_VERSION)
@@ -37,6 +46,8 @@ def test_stopped_worker_holds_the_feature_level_until_it_is_revoked(stored_level
         await crash_replicas(cluster)
         values, images = copy_replicas(cluster)
         values[STATE_KEY] = auditor.state.replace(feature_level=stored_level).encode()
+        if not has_observations:
+            values = {k: v for k, v in values.items() if not k.startswith(OBSERVATION_PREFIX)}
 
         await start_replicas(cluster, values, images)
         await simulation.wait_for_progress()

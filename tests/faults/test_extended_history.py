@@ -4,7 +4,16 @@ import pytest
 
 from blockfed.model.evaluation import MetricSummary, SiteValue
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import OPERATOR, Exit, Fault, Pause, Report, Summary, Threshold
+from blockfed.testing.history.events import (
+    OPERATOR,
+    Exit,
+    Fault,
+    LatestRead,
+    Pause,
+    Report,
+    Summary,
+    Threshold,
+)
 from tests.faults.test_history_checker import ModelServer
 
 
@@ -27,26 +36,34 @@ def test_only_a_persisted_update_must_not_become_stale(is_persisted):
 
 
 @pytest.mark.parametrize(
-    ("site", "fault_number", "expected_promises"),
+    ("site", "first_number", "last_number", "expected_promises"),
     [
-        ("site-0", 0, set()),
-        ("site-0", 3, set()),
-        ("site-0", 4, {"persistence"}),
-        ("site-1", 0, {"persistence"}),
-        ("site-0", None, {"persistence"}),
+        ("site-0", 0, 4, set()),
+        ("site-0", 0, 2, set()),
+        ("site-0", 3, 3, set()),
+        ("site-0", 0, 1, {"persistence"}),
+        ("site-0", 0, 0, {"persistence"}),
+        ("site-0", 4, 4, {"persistence"}),
+        ("site-1", 0, 4, {"persistence"}),
+        ("site-0", None, None, {"persistence"}),
     ],
 )
 def test_persisted_update_may_become_stale_only_with_its_region(
-    site, fault_number, expected_promises
+    site, first_number, last_number, expected_promises
 ):
+    """The region fails while the latest version is `first_number`, and returns at `last_number`."""
     server = ModelServer()
     fault = Fault(actor=OPERATOR, name="kill_leader_region", region_sites={site})
     server.record_event(fault)
     update = server.submit_update(0)
     server.record_event(Exit(actor=update.actor, sequence=update.sequence, is_persisted=True))
     for number in range(5):
-        if number == fault_number:
+        if number == first_number:
+            started_at = len(server.events)
+        if number == last_number:
             server.record_event(fault)
+            server.events[-1] = server.events[-1].replace(started_at=started_at)
+        server.record_event(LatestRead(actor=OPERATOR, number=number))
         server.commit_version([])
     server.refuse_update(update, RefusalReason.STALE_BASE_VERSION)
 

@@ -14,12 +14,13 @@ from blockfed.testing.history.index import History, UpdateKey, Violation
 MAX_COUNT_RATIO = 200  # to the median; the default of `rounds.max_count_ratio`
 MIN_MEDIAN_COUNT = 10
 MAX_TOTAL_RATIO = 9  # to the other sites' total
+RETURN_ROUND_COUNT = 2  # the round that is open at a region's return, and one for its start
 
 
 def check_exits(history: History) -> Iterator[Violation]:
     """An update that was accepted and persisted must count before it becomes stale.
 
-    Its copies are all in one region, so the loss of that region suspends this promise.
+    Its copies are all in one region, so this promise is suspended while that region is down.
     """
     for event in history.get_events(Exit):
         key = UpdateKey(event.actor, event.sequence)
@@ -30,11 +31,14 @@ def check_exits(history: History) -> Iterator[Violation]:
 
 
 def _overlaps_region_loss(history: History, key: UpdateKey) -> bool:
-    """Return whether the region can have failed after the submission, and before the staleness."""
+    """Return whether the region failed after the submission, and was down until the staleness."""
     update = history.updates[key]
     return any(
         not (fault.precedes(update) or history.outcomes[key].precedes(fault))
         and not history.is_stale(update.base_version, history.find_known_number(fault))
+        and history.is_stale(
+            update.base_version, history.find_max_latest_number(fault) + RETURN_ROUND_COUNT
+        )
         for fault in history.get_events(Fault)
         if key.site in fault.region_sites
     )
