@@ -17,7 +17,6 @@ from tests.deterministic.test_masked_rounds import (
 )
 from tests.deterministic.test_operator_commands import delay_commit, wait_for_record
 from tests.masks.harness import PARAMETERS, TIMEOUT, ServiceClient, create_cluster
-from tests.masks.test_release_rules import set_weight_limit
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
@@ -98,15 +97,3 @@ def test_each_value_below_one_unit_is_kept_beside_a_narrow_update(tmp_path):
     delta_ratios, _ = commit_small_values(tmp_path, narrow_count=1)
 
     np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)
-
-
-def test_delayed_seal_of_a_discarded_round_ends_no_previous_weight_limit(tmp_path):
-    """A rollback commits version 6 while the seal of round 6 waits at a paused node."""
-    with create_cluster(tmp_path) as cluster, (service := ServiceClient(cluster)).administrator:
-        delayed_envelopes, (name,) = service.build_envelopes(3), service.register_sites(1)
-        accepted_envelope = service.build_envelope(name, base_number=6)
-        set_weight_limit(service, name, 5)
-
-        service.seal_round(6, delayed_envelopes)
-
-        assert service.check_envelope(accepted_envelope) is None

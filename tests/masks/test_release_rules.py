@@ -254,6 +254,27 @@ def test_lowered_limit_spares_the_bases_below_the_next_sealed_round(service):
     next(service.round_numbers)
 
 
+@pytest.mark.parametrize("is_checked_first", [True, False])
+def test_delayed_seal_of_a_discarded_round_spares_an_accepted_update(
+    service, number, is_checked_first
+):
+    """A rollback commits version `number` while the seal of that round waits at a paused node."""
+    delayed_envelopes = service.build_envelopes(3, base_number=number - 1)
+    name, *other_names = service.register_sites(3)
+    envelopes = [service.build_envelope(n, base_number=number) for n in (name, *other_names)]
+    if is_checked_first:
+        assert service.check_envelope(envelopes[0]) is None
+    set_weight_limit(service, name, 5)
+    if not is_checked_first:
+        assert service.check_envelope(envelopes[0]) is None
+
+    service.seal_round(number, delayed_envelopes)
+
+    later_envelope = service.build_envelope(name, base_number=number + 1)
+    assert "above its limit of 5" in service.check_envelope(later_envelope)
+    assert service.seal_round(next(service.round_numbers), envelopes).released == (PARAMETERS.id,)
+
+
 def test_removal_ends_the_previous_limit(service):
     (name,) = service.register_sites(1)
     set_weight_limit(service, name, 5)

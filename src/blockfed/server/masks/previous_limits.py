@@ -9,8 +9,7 @@ from blockfed.model.record import Record
 
 class PreviousLimit(NamedTuple):
     weight_limit: float
-    # The first round that was sealed after the change, or None until then. Its version did not
-    # exist at the change, so every update with this limit has a lower base.
+    # Above the base of every accepted update with this limit, or None until the next seal.
     round_number: int | None
 
 
@@ -30,11 +29,16 @@ class PreviousLimits(Record):
             by_site[name] = PreviousLimit(max(limit, earlier_limit), None)
         return self.replace(by_site=by_site)
 
-    def apply_seal(self, round_number: int, last_bases: Mapping[str, int]) -> Self:
-        """End the new limits at `round_number`, and drop those that no valid base can use."""
+    def apply_seal(
+        self, round_number: int, last_bases: Mapping[str, int], highest_base: int
+    ) -> Self:
+        """End the new limits at `round_number`, and drop those that no valid base can use.
+
+        If that round's version is already a checked base, they end after `highest_base`.
+        """
         by_site = {}
         for name, (limit, number) in self.by_site.items():
             min_base = max(last_bases.get(name, -1) + 1, round_number - 1 - MAX_STALENESS_LIMIT)
             if number is None or min_base < number:
-                by_site[name] = PreviousLimit(limit, number or round_number)
+                by_site[name] = PreviousLimit(limit, number or max(round_number, highest_base + 1))
         return self.replace(by_site=by_site)

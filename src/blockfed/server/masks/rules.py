@@ -28,6 +28,8 @@ class Roster(NamedTuple):
     sites: Mapping[str, MaskSite]
     previous_limits: PreviousLimits = PreviousLimits()
     revision: bytes | None = None  # in etcd; the other fields are at least as new
+    # Of an envelope that passed a check while that round had no seal. Its version exists.
+    highest_base: int = 0
 
 
 class Seal(Record):

@@ -27,6 +27,7 @@ from blockfed.protocol.rpc import Empty, Frame, Peer, Router
 from blockfed.protocol.versioning import RELEASE
 from blockfed.security.revocation import check_revocation
 from blockfed.server.masks.rules import (
+    Roster,
     Seal,
     build_seal,
     compute_weight_capacity,
@@ -113,9 +114,21 @@ class MaskService:
     async def _check_envelopes(self, peer: Peer, request: Envelopes) -> EnvelopeFaults:
         await self._confirm_peer(peer)
         with require_quorum():
-            roster, seal = await self.store.read_roster(), await self.store.read_seal()
-        faults = (find_envelope_fault(e, roster, seal, self._decryptor) for e in request.envelopes)
-        return await asyncio.to_thread(lambda: EnvelopeFaults(faults=tuple(faults)))
+            while True:
+                roster, seal = await self.store.read_roster(), await self.store.read_seal()
+                faults = await asyncio.to_thread(self._find_faults, request, roster, seal)
+                pairs = zip(request.envelopes, faults, strict=True)
+                base = max((e.header.base_number for e, fault in pairs if not fault), default=0)
+                # A rollback may have discarded round `base`, whose seal can still arrive.
+                if base <= seal.round_number or await self.store.raise_highest_base(roster, base):
+                    return EnvelopeFaults(faults=faults)
+
+    def _find_faults(
+        self, request: Envelopes, roster: Roster, seal: Seal
+    ) -> tuple[str | None, ...]:
+        return tuple(
+            find_envelope_fault(e, roster, seal, self._decryptor) for e in request.envelopes
+        )
 
     async def _record_hint(self, peer: Peer, request: PrepareMasks) -> Empty:
         seeds = await asyncio.to_thread(index_seeds, request.envelopes, self._decryptor)
@@ -145,7 +158,9 @@ class MaskService:
                     break
                 arguments = request, self._rules, roster, seal, self._decryptor
                 new_seal = await asyncio.to_thread(build_seal, *arguments)
-                limits = roster.previous_limits.apply_seal(request.round_number, seal.last_bases)
+                limits = roster.previous_limits.apply_seal(
+                    request.round_number, seal.last_bases, roster.highest_base
+                )
                 if not await self.store.replace_previous_limits(roster, limits):
                     continue
                 if await self.store.replace_seal(seal, new_seal):

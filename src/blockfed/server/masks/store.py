@@ -16,6 +16,7 @@ ROSTER_REVISION_KEY = "masks/roster-revision"
 SITE_PREFIX = "masks/sites/"
 # Not a field of `MaskSite`, which a node of release 0.3.1 would refuse.
 PREVIOUS_LIMITS_KEY = "masks/previous-limits"
+HIGHEST_BASE_KEY = "masks/highest-base"
 SEAL_KEY = "masks/seal"
 REVOCATIONS_KEY = "masks/revocations"
 PART_BYTES = 1 << 20  # a seal can exceed the size of an etcd value
@@ -64,7 +65,9 @@ class MaskStore:
             sites = map(MaskSite.decode, (await self._store.get_prefix(SITE_PREFIX)).values())
             # Read last, so that it covers every lowered limit in `sites`.
             limits = PreviousLimits.decode(await self._store.get(PREVIOUS_LIMITS_KEY) or b"{}")
-            self._cached_roster = Roster({site.name: site for site in sites}, limits, revision)
+            highest_base = int(await self._store.get(HIGHEST_BASE_KEY) or 0)
+            sites_by_name = {site.name: site for site in sites}
+            self._cached_roster = Roster(sites_by_name, limits, revision, highest_base)
         return self._cached_roster
 
     async def change_roster(self, sites: Sequence[MaskSite], removed_names: Sequence[str]) -> None:
@@ -89,6 +92,12 @@ class MaskStore:
         if limits == roster.previous_limits:
             return True
         return await self._write_roster(roster, {PREVIOUS_LIMITS_KEY: limits.encode()}, [])
+
+    async def raise_highest_base(self, roster: Roster, base_number: int) -> bool:
+        """Returns False if `base_number` needs a write, and `roster` is outdated."""
+        if base_number <= roster.highest_base:
+            return True
+        return await self._write_roster(roster, {HIGHEST_BASE_KEY: b"%d" % base_number}, [])
 
     async def read_seal(self) -> Seal:
         value = await self._store.get(SEAL_KEY)
