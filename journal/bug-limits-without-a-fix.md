@@ -15,6 +15,8 @@
 | After a late revocation or exclusion, the version that is then the best may be deleted. | `test_best_version.py` | Any version can become the best, so only retaining all of them is right. `--best` warns. |
 | An evaluation with over 1,000 times the others' examples is omitted. | `test_residual_errors.py` | [A large site, and a count of tokens](bug-large-evaluation.md) |
 | Refusals reveal the median norm. | `test_bad_sites.py` | [An honest norm of 910 medians, and a 1,000-fold fault](bug-probed-norm-limit.md) |
+| After a crash, a mask node waits for the absent one. | `test_availability.py` | [A current disk, and a copy from before a commit with the absent node](bug-mask-node-restart-beside-absent-one.md) |
+| A lost or revoked member of a sealed round holds its blocks. | `test_masked_sums.py` | [A lost update, and an operator that claims its loss](review-masking.md#a-lost-or-revoked-member) |
 | A float32 step onto its own 16-bit cast is not sent. | The same | [A step, and a frozen 16-bit tensor](bug-rounding-as-training.md) |
 
 ## A fix exists, at a cost that was not accepted
@@ -22,7 +24,6 @@
 | Bug | Test in | Options |
 |---|---|---|
 | A site of an older release narrows a masked sum of small values. | `test_masked_sums.py` | [No server can undo its rounding](masked-precision.md), so only refusing those releases would end it. |
-| A delayed seal of a discarded round ends a previous weight limit early, so the service refuses an accepted update. | The same | Shown at the mask service, not in a whole round. It sees the same requests if a site ignores its new limit. By reasoning: one more round of the old limit covers a single rollback, and weakens every lowering. A roster revision in the request is complete, but older mask nodes refuse unknown fields. |
 | An upload's size shows how many values changed. | `test_disclosures.py` | [Only uncompressed uploads conceal it](bug-unrecognized-tables.md), and they are 1.4 to 1.7 times as large. |
 | An update that was persisted in a region becomes stale if that region stays lost. | `test_regions.py` | [A copy in another region](regions.md) sends each such update across regions, which `allowed_regions` can forbid. |
 

@@ -15,6 +15,22 @@ with the third behind a partition, and then been reverted.
 **Remaining.** After a crash, the peer cannot tell the disk from such a copy, and the node waits. Starting the absent
 node, even on an empty disk, ends that.
 
+**No rule among the three nodes ends that wait.** Suppose that any two running nodes commit, and that an old disk never votes. Node A is silent, and C runs throughout.
+
+1. B crashes at time t, and restarts later.
+2. B's disk is copied at t, and C is cut off. B reaches A again, and they commit a seal, as two running nodes must. A stops, and B restarts from the copy.
+
+B's disk and all that C has received are the same in both. So if B votes in the first history, it votes in the second, where B and C then seal that round with other members.
+The difference of the two sums is one site's update. Each way out drops a premise, or adds a party. None was built:
+
+| Option | Why not |
+|---|---|
+| Start after 30 s, as a replica does | It votes in the second history. |
+| B and C first remove the silent A, which needs both to return | If A was only cut off and C then fails, A and B are a running majority that never commits. |
+| Ask the replicas for the last seal | The service exists to distrust their operator. |
+| B commits without C only after a delay, and may restart within it | etcd has no such rule, and it would not cover a reboot. |
+| A monotonic counter outside the disk | It needs hardware that a machine's snapshot does not include. |
+
 **Cost.** A stop takes one more exchange, of at most 1 s.
 
 **Test.** `test_stopped_node_restarts_beside_an_absent_one_but_its_copy_does_not`, and `test_choose_startup_action`.

@@ -22,6 +22,18 @@ of a subset. A second sum without the suspect reveals that site's update by subt
 invalid. A range proof for each value would do it, but is a different protocol. Checksums already cover the outbox, the network and the workers' disks, so
 it takes a fault during the masking itself, or malice. `tests/known_issues/test_masked_sums.py` has the case.
 
+## A lost or revoked member
+
+The others' updates of a sealed round can be unmasked only with the sum of their own masks. Once a worker has read the sum of all members' masks, the difference is the omitted member's mask,
+and the operator, who may have kept its payload, has its update. The service cannot check a claim that a payload is lost, nor can the operator's revocation waive a site's secrecy.
+So no second sum is possible after the first read. Moving the others to the next round is such a second sum, with new members that the operator can choose.
+
+| Option, not built | Why not |
+|---|---|
+| Replace a seal until its first sum is read | Workers read the sums directly after the seal, and a loss shows during that step. The leader already omits a member that is lost or revoked before the seal. |
+| Count a revoked member's sealed update | It commits an update that the operator has just revoked, perhaps as poisoned. |
+| Wait for the lost member | One offline site would stop all rounds. The leader waits for a limited time. |
+
 ## A change of scale
 
 A payload is known only modulo 2^32 units. A coarser scale needs the carry out of each masked word, which depends on the mask, so no server can convert it. A lone update

@@ -80,12 +80,12 @@ def test_block_advances(others, round_count, empty_round_count):
     assert not any(site.startswith("site") for _, sites in results for site in sites)
 
 
-def test_site_that_joins_during_the_holds_does_not_continue_them():
+def test_site_that_joins_during_the_holds_holds_the_block_once():
     headers = create_headers(50, 50, 50, 1000)
 
-    results = run_rounds([headers, headers, [*headers, create_header("new", 1000)]])
+    results = run_rounds([headers] * 2 + [[*headers, create_header("new", 1000)]] * 2)
 
-    assert results[-1] == (None, ["site-3", "new"])
+    assert results[2:] == [(WITHHELD, ["site-3"]), (None, ["site-3", "new"])]
 
 
 def test_hold_for_another_reason_does_not_count():
@@ -98,10 +98,16 @@ def test_no_site_is_refused_if_the_others_would_not_advance_the_block():
     assert run_rounds([create_headers(1000, 100, 100)] * 3)[-1] == (WITHHELD, [])
 
 
-def test_members_that_have_left_get_no_site_refused_for_good():
-    rounds = [create_headers(50, 50, 50, 1000)] * 2 + [create_headers(*[900] * 3, prefix="x")] * 14
+def test_members_that_have_left_get_no_other_site_refused():
+    rounds = [create_headers(50, 50, 50, 1000)] * 2 + [create_headers(*[900] * 3, prefix="x")]
 
     assert run_rounds(rounds)[-1] == (None, [])
+
+
+def test_members_whose_weights_all_fall_and_recover_are_not_refused():
+    rounds = [create_headers(*[scale] * 4, 20 * scale) for scale in (1000, 10, 1000)]
+
+    assert run_rounds(rounds)[-1] == (None, ["site-4"])
 
 
 @pytest.mark.parametrize("site_count", [2, 3])

@@ -1,5 +1,7 @@
 """What the history checker permits, and still reports, under secure aggregation."""
 
+import random
+
 import pytest
 
 from blockfed.testing.history import check_history
@@ -18,6 +20,9 @@ from blockfed.testing.history.events import (
     Store,
     Submit,
 )
+from blockfed.testing.history.index import History
+from blockfed.testing.history.masking import may_exclude_update
+from tests.coordinator.test_dominant_sites import create_header, run_rounds
 from tests.faults.test_history_checker import PROBE, ModelServer
 
 
@@ -192,6 +197,11 @@ def test_envelope_refusal_precedes_the_acceptance_and_is_final_until_a_retry(kin
         pytest.param([[*DOMINATED, 5000]] * 2, 100, set(), id="second_dominant_site"),
         pytest.param([[*DOMINATED, 300, 5000]] * 2, 100, {"P7"}, id="balanced_by_a_larger_site"),
         pytest.param([DOMINATED], 100, {"P7"}, id="one_hold"),
+        pytest.param([[10] * 3, DOMINATED], 100, {"P4", "P7"}, id="first_hold_is_balanced"),
+        pytest.param(
+            [DOMINATED, *[[]] * 13, *[[10, 1000, 10, 10]] * 2], 100, {"P7"}, id="dominant_long_ago"
+        ),
+        pytest.param([[100, 100, 100, 5000], [1, 1, 1, 50]], 100, {"P7"}, id="all_weights_fell"),
         pytest.param([DOMINATED, [10, 1000, 10, 10]], 100, set(), id="dominant_in_turn"),
         pytest.param([[10, 1000, 10, 10]] * 2, 100, {"P7"}, id="dominant_for_the_first_time"),
         pytest.param([DOMINATED] * 2, 80, {"P7"}, id="no_longer_dominant"),
@@ -216,18 +226,44 @@ def test_envelope_refusal_needs_two_holds_and_a_dominant_site(held_round_counts,
     assert {violation.promise for violation in violations} == promises
 
 
-@pytest.mark.parametrize(("count", "promises"), [(81, set()), (80, {"P7"})])
-def test_site_that_was_in_neither_hold_is_refused_only_if_it_would_dominate(count, promises):
+@pytest.mark.parametrize("is_complete", [False, True])
+@pytest.mark.parametrize("counts", [DOMINATED, []])
+def test_site_that_was_in_neither_hold_is_not_refused(counts, is_complete):
     server = ModelServer()
     for _ in range(2):
-        server.commit_version(submit_updates(server, DOMINATED), lambda *_: [])
-    update = Submit(actor="site-3", sequence=1, base_version=2, example_counts={"trunk": count})
+        server.commit_version(submit_updates(server, counts), lambda *_: [])
+    update = Submit(actor="site-3", sequence=1, base_version=2, example_counts={"trunk": 1000})
     server.refuse_update(server.record_event(update), "invalid_envelope")
-    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
+    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=is_complete))
 
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 
-    assert {violation.promise for violation in violations} == promises
+    assert "P7" in {violation.promise for violation in violations}
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_checker_permits_exactly_the_refusals_of_the_leader(seed):
+    generator, server, rounds = random.Random(seed), ModelServer(), []
+    for _ in range(80):
+        sites = generator.sample(PROBE.site_names[:6], generator.choice([0, 2, 4, 5, 6, 6]))
+        counts = generator.choices([10, 11, 130, 1700, 23_000], [4, 4, 1, 1, 1], k=len(sites))
+        rounds.append(list(map(create_header, sites, counts)))
+    results, probe = run_rounds(rounds), PROBE.replace(min_contributors=3)
+
+    for headers, (hold_reason, refused_sites) in zip(rounds, results, strict=True):
+        fields = {"sequence": server.latest, "base_version": server.latest}
+        updates = [
+            Submit(actor=h.site, example_counts={"trunk": h.sections[0].weight}, **fields)
+            for h in headers
+        ]
+        final_read = LatestRead(actor=OPERATOR, number=server.latest, is_final=True)
+        history = History(probe, [*server.events, final_read], is_masked=True)
+        assert refused_sites == [
+            u.actor for u in updates if may_exclude_update(history, server.latest, "trunk", u)
+        ]
+        members = [server.record_event(u) for u in updates if u.actor not in refused_sites]
+        server.commit_version(members, *([lambda *_: []] if hold_reason else []))
+    assert any(refused_sites for _, refused_sites in results)
 
 
 @pytest.mark.parametrize("weight", [64, 32])

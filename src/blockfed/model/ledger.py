@@ -96,7 +96,8 @@ class WithheldSum(Record):
     hold_count: int  # in a row, apart from rounds with too few contributors
     skipped_round_count: int = 0  # such rounds since
     weights: dict[str, float]  # by site
-    max_weights: dict[str, float] = {}  # by site, over all holds; empty at the first
+    # By member of any of the holds: it dominated one if this exceeds `max_weight_share`.
+    max_shares: dict[str, float] = {}
     buffer_only_sites: tuple[str, ...] = ()
 
 

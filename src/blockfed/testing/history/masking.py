@@ -1,7 +1,8 @@
 """What secure aggregation permits beyond plaintext rounds: other weights, and further holds."""
 
 import math
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from blockfed.testing.history.events import Disconnect, Fault, Resume, SealedLoss, Submit
 from blockfed.testing.history.index import History, UpdateKey
@@ -9,6 +10,14 @@ from blockfed.testing.history.probe import MAX_WEIGHT_SHARE
 
 MAX_SKIPPED_ROUNDS = 12  # between two holds that refuse a site, and after them
 MIN_LOST_WORKER_COUNT = 2  # an owner and its backup
+
+
+class _Member(NamedTuple):
+    """An update in a block's sum. The history leaves its weight open between two bounds."""
+
+    update: Submit
+    min_weight: float  # 0 if the update has no outcome, and may not be a member
+    max_weight: float
 
 
 def _list_weights(history: History, number: int, block: str, update: Submit) -> list[float]:
@@ -64,90 +73,102 @@ def may_withhold_sum(history: History, number: int, block: str, updates: Sequenc
 def may_exclude_update(history: History, number: int, block: str, update: Submit) -> bool:
     """Return whether the round after `number` may refuse `update`, so that `block` advances.
 
-    The block's last two rounds with K members, up to `number`, must be holds. The site must
-    dominate the K or more other members of the last that remain without any dominant one, both with
-    its largest weight in the holds and with that of `update`.
+    The block's last two or more rounds with K members must be holds with a dominant site, and this
+    site must have dominated one. The last must have K other members of which none dominates, and
+    `update` must dominate all of its members that remain without the dominant ones.
     """
-    return any(
-        _dominates_holds(history, (earlier, last, number), block, update)
-        for last in _list_last_rounds(history, number, block)
-        for earlier in _list_last_rounds(history, last - 1, block)
-    )
-
-
-def _list_last_rounds(history: History, number: int, block: str) -> Iterator[int]:
-    """Yield `number`, and each earlier one that only rounds with too few members follow."""
-    for candidate in range(number, max(0, number - MAX_SKIPPED_ROUNDS - 1), -1):
-        yield candidate
-        if len(_find_members(history, candidate, block)) >= history.rules.get_min_contributors(
-            block
+    weight = max(_list_weights(history, number + 1, block, update))
+    min_count, site = history.rules.get_min_contributors(block), update.actor
+    for last_number in _list_last_holds(history, number, block):
+        earlier_numbers = _collect_holds(history, last_number - 1, block)
+        if not earlier_numbers or not any(
+            member.update.actor == site
+            for hold_number in {last_number, *earlier_numbers}
+            for members in _list_sums(history, hold_number, block)
+            for member in _remove_balanced_members(members)
         ):
-            return
+            continue
+        sums = _list_sums(history, last_number, block)
+        for members in sums[: 1 if block in update.buffer_only_blocks else 2]:
+            others = [member for member in members if member.update.actor != site]
+            balanced = _find_balanced_members(members)
+            min_total = max(
+                sum(member.min_weight for member in balanced if member.update.actor != site),
+                sum(sorted(member.min_weight for member in others)[:min_count]),
+            )
+            if _may_be_released(others, min_count) and _is_dominant(weight, min_total):
+                return True
+    return False
 
 
-def _dominates_holds(
-    history: History, numbers: tuple[int, int, int], block: str, update: Submit
-) -> bool:
-    earlier_number, number, latest_number = numbers
-    members, earlier_members = (_find_members(history, n, block) for n in (number, earlier_number))
-    if _has_advanced(history, block, members | earlier_members):
-        return False
-    weights = {key.site: _list_weights(history, number, block, u) for key, u in members.items()}
-    old_weights = weights.get(update.actor, [math.inf]) + list(
-        _list_held_weights(history, earlier_number, block, update.actor)
-    )
-    weight = min(max(old_weights), max(_list_weights(history, latest_number + 1, block, update)))
-    others = sorted((w for site, w in weights.items() if site != update.actor), key=max)
+def _is_dominant(weight: float, other_total: float) -> bool:
+    return weight > MAX_WEIGHT_SHARE * (weight + other_total)
+
+
+def _find_balanced_members(members: Sequence[_Member]) -> list[_Member]:
+    """Return the largest set of the lightest `members` in which certainly none dominates."""
+    remaining = sorted(members, key=lambda member: member.max_weight)
+    while remaining:
+        min_total = sum(member.min_weight for member in remaining)
+        if not any(_is_dominant(m.max_weight, min_total - m.min_weight) for m in remaining):
+            break
+        remaining.pop()
+    return remaining
+
+
+def _remove_balanced_members(members: Sequence[_Member]) -> list[_Member]:
+    balanced = _find_balanced_members(members)
+    return [member for member in members if member not in balanced]
+
+
+def _may_be_released(members: Sequence[_Member], min_count: int) -> bool:
+    """Return whether `min_count` or more of `members` can have a sum without a dominant one."""
+    for largest in members:
+        weights = [
+            member.max_weight
+            for member in members
+            if member is not largest and member.min_weight <= largest.max_weight
+        ]
+        if len(weights) + 1 >= min_count and not _is_dominant(largest.min_weight, sum(weights)):
+            return True
+    return False
+
+
+def _collect_holds(history: History, number: int, block: str) -> set[int]:
+    """Return the rounds that can be in an uninterrupted series of holds up to `number`."""
+    numbers, pending_numbers = set[int](), [number]
+    while pending_numbers:
+        new_numbers = set(_list_last_holds(history, pending_numbers.pop(), block)) - numbers
+        numbers |= new_numbers
+        pending_numbers += [new_number - 1 for new_number in new_numbers]
+    return numbers
+
+
+def _list_last_holds(history: History, number: int, block: str) -> Iterator[int]:
+    """Yield each hold with a dominant site that can be the last with K members up to `number`."""
     min_count = history.rules.get_min_contributors(block)
-
-    def is_dominant(value: float, totals: Iterable[float]) -> bool:
-        return value > MAX_WEIGHT_SHARE * (value + sum(totals))
-
-    while len(others) > min_count and is_dominant(max(others[-1]), map(min, others[:-1])):
-        others.pop()
-    # The leader removes dominant sites in descending order, and stops at the first other one.
-    trainers = [weights[u.actor] for u in members.values() if block not in u.buffer_only_blocks]
-    has_balanced_superset = any(
-        min(w) > max(old_weights)
-        and not is_dominant(max(w), (min(x) for x in trainers if max(x) < min(w)))
-        for w in trainers
-    )
-    if history.is_complete and (  # else a member may have no outcome
-        min(len(others), len(earlier_members)) < min_count
-        or has_balanced_superset
-        or any(is_dominant(min(w), (max(x) for x in others if x is not w)) for w in others)
-    ):
-        return False
-    return is_dominant(weight, map(min, others))
-
-
-def _has_advanced(history: History, block: str, members: dict[UpdateKey, Submit]) -> bool:
-    return any(
-        block in history.outcomes[key].counted_blocks and block not in member.buffer_only_blocks
-        for key, member in members.items()
-    )
-
-
-def _list_held_weights(history: History, number: int, block: str, site: str) -> Iterator[float]:
-    """Yield the weights of `site` in the consecutive holds with K members that end at `number`."""
-    for candidate in range(number, 0, -1):
-        members = _find_members(history, candidate, block)
-        if _has_advanced(history, block, members):
+    for candidate in range(number, max(0, number - MAX_SKIPPED_ROUNDS - 1), -1):
+        outcomes = (o for o in history.outcomes.values() if o.version_number == candidate)
+        if any(block in outcome.counted_blocks for outcome in outcomes):
             return
-        if len(members) >= history.rules.get_min_contributors(block) or not history.is_complete:
-            for key, member in members.items():
-                if key.site == site:
-                    yield from _list_weights(history, candidate, block, member)
+        sums = _list_sums(history, candidate, block)
+        if any(len(members) >= min_count and _remove_balanced_members(members) for members in sums):
+            yield candidate
+        if sum(member.min_weight > 0 for member in sums[0]) >= min_count:
+            return
 
 
-def _find_members(history: History, number: int, block: str) -> dict[UpdateKey, Submit]:
-    return {
-        key: update
-        for key, update in history.updates.items()
-        if block in update.example_counts
-        and key in history.outcomes
-        and history.outcomes[key].version_number == number
-    }
+def _list_sums(history: History, number: int, block: str) -> list[list[_Member]]:
+    """Return the members of the sum of the buffers in round `number`, then of the parameters."""
+    members = []
+    for key, update in history.updates.items():
+        outcome = history.outcomes.get(key)
+        is_possible = not (outcome or history.is_complete) and update.base_version < number
+        is_certain = outcome is not None and outcome.version_number == number
+        if block in update.example_counts and (is_certain or is_possible):
+            weights = _list_weights(history, number, block, update)
+            members.append(_Member(update, min(weights) if is_certain else 0, max(weights)))
+    return [members, [m for m in members if block not in m.update.buffer_only_blocks]]
 
 
 def _may_be_lost(history: History, number: int, update: Submit) -> bool:

@@ -7,6 +7,7 @@ See journal/bug-dominant-sites.md.
 
 import math
 from collections.abc import Mapping
+from itertools import accumulate
 
 from blockfed.model.config import Settings
 from blockfed.model.ledger import HoldReason, Ledger, WithheldSum
@@ -50,12 +51,13 @@ def describe_withholding(
 ) -> str | None:
     """Return why the update would hold a block that the previous members advance without it.
 
-    A site that was no member is judged too, or two sites would hold the block in turn. A member's
-    weight counts only up to its maximum in the holds, since the others' may have grown as well.
+    Only a site that was in one of the holds is judged, and by its weight only if it dominated one.
+    That includes the earlier holds, or two sites would hold the block in turn.
     """
     sums, share = find_withheld_sums(open_round.parent.ledger), limits.max_weight_share
     for section in header.sections:
-        if (withheld := sums.get(block := section.block)) is None:
+        withheld = sums.get(block := section.block)
+        if withheld is None or header.site not in withheld.max_shares:
             continue
         weights = {
             site: weight
@@ -70,38 +72,51 @@ def describe_withholding(
         if len(others) < max(min_count, limits.min_contributors):
             continue
         total = math.fsum(weight for site, weight in members.items() if site != header.site)
-        weight = section.weight
-        if header.site in members:
-            weight = min(weight, withheld.max_weights.get(header.site, members[header.site]))
+        has_dominated = withheld.max_shares[header.site] > share
         if header.min_contributors > len(members):
             cause = f"its policy's min_contributors={header.min_contributors} is not reached"
             remedy = "lower that value, or omit the block"
-        elif weight > share * (total + weight):
+        elif has_dominated and section.weight > share * (total + section.weight):
             cause = f"it has over {share:.0%} of the weight"
             remedy = "ask the operator for a lower weight multiplier, or omit the block"
         else:
             continue
         return (
-            f"site {header.site!r} {'has held' if header.site in weights else 'would hold'} block "
-            f"{block!r} for all sites, because {cause}, so this round runs without it; {remedy}"
+            f"site {header.site!r} has held block {block!r} for all sites, because {cause}, so "
+            f"this round runs without it; {remedy}"
         )
     return None
 
 
 def _describe_sum(ledger: Ledger, block: str, hold_count: int) -> WithheldSum:
-    updates = [update for update in ledger.updates if block in update.weights]
+    weights = {u.site: u.weights[block] for u in ledger.updates if block in u.weights}
+    buffer_only_sites = tuple(u.site for u in ledger.updates if block in u.buffer_only_blocks)
+    parameter_weights = {site: weights[site] for site in weights.keys() - buffer_only_sites}
     return WithheldSum(
         hold_count=hold_count,
-        weights={update.site: update.weights[block] for update in updates},
-        buffer_only_sites=tuple(u.site for u in updates if block in u.buffer_only_blocks),
+        weights=weights,
+        max_shares=_merge_shares(_compute_shares(weights), _compute_shares(parameter_weights)),
+        buffer_only_sites=buffer_only_sites,
     )
 
 
 def _append_hold(previous: WithheldSum, current: WithheldSum) -> WithheldSum:
-    max_weights = previous.weights | previous.max_weights
-    for site, weight in current.weights.items():
-        max_weights[site] = max(weight, max_weights.get(site, weight))
-    return current.replace(hold_count=previous.hold_count + 1, max_weights=max_weights)
+    max_shares = _merge_shares(previous.max_shares, current.max_shares)
+    return current.replace(hold_count=previous.hold_count + 1, max_shares=max_shares)
+
+
+def _merge_shares(first: Mapping[str, float], second: Mapping[str, float]) -> dict[str, float]:
+    return {
+        site: max(first.get(site, 0), second.get(site, 0)) for site in sorted({*first, *second})
+    }
+
+
+def _compute_shares(weights: Mapping[str, float]) -> dict[str, float]:
+    """Return, by site, the lowest share that the largest weight has in any sum with that site."""
+    sites = sorted(weights, key=weights.__getitem__)
+    totals = accumulate(weights[site] for site in sites)
+    shares = [weights[site] / total for site, total in zip(sites, totals, strict=True)]
+    return dict(zip(reversed(sites), accumulate(reversed(shares), min), strict=True))
 
 
 def _remove_dominant_sites(weights: Mapping[str, float], max_share: float) -> dict[str, float]:
