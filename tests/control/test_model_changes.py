@@ -170,6 +170,23 @@ def test_survivor_keeps_the_settings_of_an_extension_that_a_backup_overlapped(tm
         assert operator.get_status(60).blocks["encoder.ecg"].min_contributors == 1
 
 
+def test_survivor_keeps_the_table_statements_of_appended_blocks(tmp_path):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        operator, backup = cluster.operator, tmp_path / "backup"
+        write_backup(operator, backup, 60)
+        blocks = NEW_BLOCKS + "[has_table]\nhead = false\n"
+        operator.extend_model(*write_extension(tmp_path / "new", blocks), 60)
+        operator.change_settings({"has_table.encoder.ecg": False}, 60)
+        number = cluster.close_round()
+        verify_history(operator, 60)
+        cluster.replicas[0].kill()
+        survivor_directory = cluster.replicas[0].data_directory.rename(tmp_path / "survivor")
+
+        restore_cluster(cluster, backup, number, survivor_directory)
+
+        assert operator.get_settings(60).has_table == {"head": False, "encoder.ecg": False}
+
+
 def test_survivor_omits_the_settings_of_an_uncommitted_extension(tmp_path, monkeypatch, caplog):
     read_version = RestoreSource.read_version
 

@@ -189,6 +189,18 @@ def test_restore_names_the_end_of_an_intact_but_outdated_copy(
     assert f"the restored audit log ends with {expected_end}" in caplog.text
 
 
+def test_restore_names_a_setting_that_needs_a_lost_one(incident, caplog):
+    """As if the ledger that had set `stopping.metric` were corrupt."""
+    values = read_prefix_copy(incident.survivor, "actions/")
+    arguments = {"values": {"stopping.max_rounds_without_improvement": 3}}
+    action = json.loads(values[key := max(values)]) | {"command": "config set"}
+    values[key] = json.dumps(action | {"arguments": arguments})
+    _write_copy(incident.survivor / "actions.json", {k: v.encode() for k, v in values.items()})
+
+    assert incident.restore().number == 6
+    assert any("is lost" in line and "stopping.max_rounds" in line for line in caplog.messages)
+
+
 def test_restore_names_a_version_that_the_survivor_only_voted_for(incident, caplog):
     path = next(incident.survivor.glob("versions/00000006-*"))
     path.rename(incident.survivor / "candidates" / path.name)

@@ -11,6 +11,7 @@ from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action
 from blockfed.protocol.announcements import Announcement
 from blockfed.protocol.control import Snapshot
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.evaluation import ExclusionChange
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.operators import OperatorRecord
@@ -90,7 +91,7 @@ class ActionReplay:
                 logger.warning(message, action.command, action.actor, arguments)
 
     def _apply_action(self, action: Action) -> bool:
-        """Return False for a command whose arguments lack a credential, or that is unknown."""
+        """Return False for a command that lacks a credential, is unknown or no longer applies."""
         arguments: dict[str, Any] = action.arguments
         command, state = action.command, self.state
         if command == RENEWAL_COMMAND:
@@ -98,7 +99,10 @@ class ActionReplay:
         elif command in ("version name", "version unname"):
             state = state.set_version_name(**arguments)
         elif command == "config set":
-            state = apply_change(self._layout, state, arguments["values"])
+            try:
+                state = apply_change(self._layout, state, arguments["values"])
+            except RequestError:  # it is valid only after a change in a lost ledger
+                return False
         elif command in ("version pin", "version unpin"):
             numbers = set(state.pinned_versions) - {arguments["number"]}
             numbers.update([arguments["number"]] if command == "version pin" else [])

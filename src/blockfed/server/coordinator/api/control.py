@@ -25,6 +25,7 @@ from blockfed.server.coordinator.state.settings import (
     apply_change,
     resolve_mixed_threshold,
     validate_optimizers,
+    validate_table_statements,
 )
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import StoreUnavailableError
@@ -84,6 +85,7 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         action.arguments.update(build_action(peer, action.command, values=values).arguments)
         old, state = state.settings, apply_change(context.layout, state, values)
         new = state.settings
+        validate_table_statements(context.layout, old, state)
         if new.hyperparameters:
             state.require_feature_level(4, "a hyperparameter")
         if new.stopping != old.stopping:

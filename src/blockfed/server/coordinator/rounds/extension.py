@@ -23,7 +23,7 @@ from blockfed.server.coordinator.rounds.commit import (
 from blockfed.server.coordinator.rules.encodings import validate_encodings
 from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.history import read_unless_lost
-from blockfed.server.coordinator.state.settings import apply_change
+from blockfed.server.coordinator.state.settings import apply_change, validate_table_statements
 from blockfed.server.coordinator.updates.prepare import resume_uploads
 from blockfed.server.coordinator.workers.group import WorkerGroup
 
@@ -78,7 +78,8 @@ def validate_extension(context: LeaderContext, request: ExtendRequest) -> Layout
     elif len(request.chunk_digests) != (chunk_count := len(layout.chunks) - len(old.chunks)):
         fault = f"expected {chunk_count} chunk_digests, got {len(request.chunk_digests)}"
     else:
-        apply_change(layout, state, request.settings)  # raises for an invalid value
+        new_state = apply_change(layout, state, request.settings)  # raises for an invalid value
+        validate_table_statements(layout, state.settings, new_state)
         fault = _check_capacity(context, layout)
     if fault:
         raise RequestError(ErrorCode.BAD_REQUEST, fault)

@@ -38,7 +38,10 @@ def resolve_mixed_threshold(state: ClusterState, values: Mapping[str, JsonValue]
 def apply_change(
     layout: Layout, state: ClusterState, values: Mapping[str, JsonValue]
 ) -> ClusterState:
-    """Return `state` with the new settings. Only a key in `[retention]` shortens retention."""
+    """Return `state` with the new settings. Only a key in `[retention]` shortens retention.
+
+    It checks no block's name, because a restore repeats the changes with the initial `layout`.
+    """
     peak_staleness = 0
     if "retention.recent_versions" not in values:
         # Release 0.1.0 did not store the peak.
@@ -46,10 +49,6 @@ def apply_change(
         peak_staleness = max(state.peak_staleness, min(age, state.settings.rounds.max_staleness))
     encodings = state.settings.get_encodings(layout.schema.encodings)
     settings = _build_settings(state.settings.replace(encodings=encodings), values)
-    if names := settings.has_table.keys() - state.settings.has_table.keys():
-        state.require_feature_level(5, "has_table")
-        if unknown := sorted(names - layout.blocks.keys()):
-            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
     state = replace_encodings(layout, state, settings.encodings or encodings)
     settings = settings.replace(encodings=state.settings.encodings)
     return state.replace(settings=settings, peak_staleness=peak_staleness)
@@ -90,6 +89,14 @@ def _build_settings(settings: Settings, values: Mapping[str, JsonValue]) -> Sett
         raise RequestError(ErrorCode.BAD_REQUEST, describe_validation_error(error)) from None
     optimizers = {name: table for name, table in new.optimizers.items() if table.model_dump()}
     return new.replace(optimizers=optimizers)
+
+
+def validate_table_statements(layout: Layout, old: Settings, state: ClusterState) -> None:
+    """Raise unless `state` may have the entries of `has_table` that `old` lacks."""
+    if names := state.settings.has_table.keys() - old.has_table.keys():
+        state.require_feature_level(5, "has_table")
+        if unknown := sorted(names - layout.blocks.keys()):
+            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
 
 
 def validate_optimizers(
