@@ -18,9 +18,10 @@ SITE_COUNT, JOB_STEP_COUNT, ROUND_STEP_COUNT = 12, 48, 8
 BLOCKS = ("local", "common", "rare", "held")
 TOLERANCE = 1e-5
 EXPECTED_ERRORS = re.compile("ZeroDivisionError|SIGTERMException|gloo")  # gloo: a rank has exited
-# The header of an ignored exception, if that is a second Ctrl-C in an exit handler.
+# The header of an ignored KeyboardInterrupt whose traceback has no frame of blockfed. Python prints
+# an empty source line for a function that had not yet started.
 IGNORED_INTERRUPT = re.compile(
-    r"^Exception ignored.*\n(?=(?:(?:\[rank.\]: )?(?:Traceback| ).*\n)*"
+    r"^Exception ignored.*\n(?=(?:(?!.*/blockfed/)(?:\[rank.\]: )?(?:Traceback.*| .*|)\n)*"
     r"(?:\[rank.\]: )?KeyboardInterrupt)",
     re.M,
 )
@@ -63,7 +64,9 @@ def check_process(job):
     if codes := set(job.exit_codes.values()) - {0, 1, 3, 143, -2, -15}:
         yield "hang or crash", f"{job}: {codes=}"
     for rank in job.exit_codes:
-        output = IGNORED_INTERRUPT.sub("", job.path.with_suffix(f".output{rank}").read_text())
+        output = job.path.with_suffix(f".output{rank}").read_text()
+        if job.ending == "SIGINT" and job.repeat_delays:  # the second may reach any exit handler
+            output = IGNORED_INTERRUPT.sub("", output, count=1)
         for line in re.findall(r"^(?:\[rank.\]: )?[\w.]*(?:Error|Exception)\b.*", output, re.M):
             if not EXPECTED_ERRORS.search(line):
                 yield "unexpected error", f"{job}: {line[:250]}"

@@ -1,6 +1,7 @@
 """What FSDP2's ranks save when they leave a loop. One job runs several exits, to save time."""
 
 import contextlib
+import itertools
 import os
 import signal
 import time
@@ -164,6 +165,43 @@ def test_sigint_beside_submit_keeps_the_steps_of_every_shard(federation, tmp_pat
         with contextlib.closing(loop):
             next(loop).resume_progress()
             assert model.common[[0, -1]].tolist() == [1.5, 1.5]
+
+
+def interrupt_step(rank, site_directories):
+    """A rank without the signal enters the next step's collectives."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+
+    def run_job(loop_name, signalled_ranks, site_directory):
+        with enter_loop(loop_name, model := build_sharded_model(), site_directory) as finish_step:
+            train_shards(model, finish_step, 2 + (len(signalled_ranks) > 1))
+            if rank in signalled_ranks:
+                signal.raise_signal(signal.SIGINT)
+            if len(signalled_ranks) > 1:
+                raise RuntimeError("DataLoader worker exited unexpectedly")
+            train_shards(model, finish_step, 2)
+
+    for case, site_directory in site_directories.items():
+        with pytest.raises(KeyboardInterrupt):
+            run_job(*case, site_directory)
+        distributed.barrier()
+
+
+def test_sigint_between_boundaries_keeps_the_steps_of_every_shard(federation, tmp_path):
+    cases = itertools.product(LOOP_NAMES, [(0,), (1,), (0, 1)])
+    directories = {case: federation.enroll_site() for case in cases}
+
+    torch.multiprocessing.spawn(start_rank, (interrupt_step, tmp_path, directories), nprocs=2)
+
+    for (loop_name, _), site_directory in directories.items():
+        assert count_saved_steps(site_directory) == [3, 3]
+        if loop_name != "continuous":
+            loop = join_federation(model := StepModel(), site_directory, timeout=TIMEOUT)
+            with contextlib.closing(loop):
+                next(loop).resume_progress()
+                assert model.common[[0, -1]].tolist() == [1.5, 1.5]
+    ledger = federation.operator.get_record(federation.cluster.close_round(TIMEOUT)).ledger
+    assert [update.step_count for update in ledger.updates] == [3] * 3
+    assert federation.fetch_values("common", 1) == [1.5]
 
 
 def leave_after_unmatched_collective(rank):

@@ -97,6 +97,21 @@ SiteSession.save_after_interruption = save_slowly
 lightning.KILL_DELAY_SECONDS = 120  # a margin for a loaded machine; the default has its own test
 test_lightning.fit_module(pathlib.Path(sys.argv[1]), [*range(6)], strategy="ddp", devices=2)
 """
+TERMINATED_LIGHTNING_JOB = """
+import faulthandler, pathlib, signal, sys
+from tests.torch_adapter import test_lightning
+from tests.torch_adapter.step_model import TIMEOUT
+
+def terminate_rank(module, rank):
+    if (module.trainer.fit_loop.epoch_loop.batch_idx, module.global_rank) == (1, rank):
+        signal.raise_signal(signal.SIGTERM)
+
+faulthandler.dump_traceback_later(TIMEOUT, exit=True)
+# Only the first signal precedes the step, and so runs Lightning's handler at once.
+test_lightning.StepModule.on_train_batch_start = lambda module, *_: terminate_rank(module, 1)
+test_lightning.StepModule.on_after_backward = lambda module: terminate_rank(module, 0)
+test_lightning.fit_module(pathlib.Path(sys.argv[1]), [*range(8)], strategy="ddp", devices=2)
+"""
 
 
 def run_job(source, site_directory, directory):
@@ -149,6 +164,14 @@ def test_slow_save_outlasts_an_exception_on_another_rank(federation, tmp_path):
 
     values = load_file(site_directory / "private.safetensors")["local"]
     assert values[values != 0].tolist() == [0.5] * 4  # two examples of each rank
+
+
+def test_sigterm_inside_a_lightning_step_submits_the_steps(federation, tmp_path):
+    job = run_job(TERMINATED_LIGHTNING_JOB, federation.enroll_site(), tmp_path)
+    federation.cluster.close_round(TIMEOUT)
+
+    assert "most recent call first" not in job.stderr  # the stack of a rank that hung
+    assert sorted(federation.fetch_values("common", 8)) == [0] * 4 + [0.5] * 4
 
 
 def test_lightning_launcher_lets_the_ranks_save_before_it_kills_them(tmp_path, monkeypatch):

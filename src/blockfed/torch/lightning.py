@@ -63,6 +63,8 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if self._is_in_site_call:
             raise BlockfedError(NESTED_RUN_MESSAGE)
         observe_sampled_batches()
+        connector = trainer._signal_connector
+        vars(connector)["_sigterm_notifier_fn"] = partial(_record_sigterm, connector)
         for thread in threading.enumerate():
             if type(thread).__name__ == "_ChildProcessObserver":
                 vars(thread)["_terminate_all"] = partial(_terminate_ranks, thread)
@@ -174,6 +176,13 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if trainer.world_size > 1:
             totals = trainer.strategy.reduce(totals.to(trainer.strategy.root_device), None, "sum")
         return dict(zip(keys, totals.tolist(), strict=True))
+
+
+def _record_sigterm(connector: Any, number: int, _: object) -> None:
+    """Lightning 2.6's handler also broadcasts, which pairs with another rank's step and hangs."""
+    if not connector.received_sigterm and (launcher := connector.trainer.strategy.launcher):
+        launcher.kill(number)
+    connector.received_sigterm = True
 
 
 def _terminate_ranks(observer: Any) -> None:

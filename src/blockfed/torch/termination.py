@@ -3,8 +3,9 @@
 In a continuous loop on the main thread:
 
 - SIGTERM without a handler: The next `finish_step` raises `SystemExit(143)` on every rank.
-- Ctrl-C, or the program's handler of either signal: Waits from the start of `optimizer.step()`
-  until `finish_step` ends, and during the exit
+- Ctrl-C without a handler, under FSDP2: The next `finish_step` raises it on every rank.
+- Any other Ctrl-C, or the program's handler of either signal: Waits from the start of
+  `optimizer.step()` until `finish_step` ends, and during the exit
 - No `finish_step` follows within two step durations, between 1 and 10 s; with several ranks, 10 s:
   The signal takes effect wherever the program is.
 - A repeated Ctrl-C: Is ignored for 10 s, and then interrupts at once
@@ -49,7 +50,8 @@ class Termination:
         self._timer: threading.Timer | None = None  # ends the wait for the end of a step
         self._is_deferred = self._is_in_step = self._has_ranks = False
         self._is_overdue = self._is_timer_signal = self._has_raised = False
-        self._deferred_calls: dict[int, Callable[[], object]] = {}  # of the program's handlers
+        self._is_sharded = self._is_interrupt_released = False
+        self._deferred_calls: dict[int, functools.partial[object]] = {}  # of the program's handlers
         self._interrupted_at: float | None = None  # of a SIGINT that is pending or has raised
         self.is_requested = False  # SIGTERM has arrived
         self.is_exit_due = False  # and the program does not handle it
@@ -58,9 +60,37 @@ class Termination:
     def is_interrupted(self) -> bool:
         return self.is_requested or self._interrupted_at is not None
 
+    @property
+    def has_default_interrupt(self) -> bool:
+        """A SIGINT is pending, and will raise `KeyboardInterrupt`."""
+        call = self._deferred_calls.get(signal.SIGINT)
+        return call is not None and call.func is signal.default_int_handler
+
+    def share_interrupt(self, is_pending: bool) -> None:
+        """Call it at each boundary of a sharded module, inside `defer_exit`.
+
+        `is_pending` is true if any rank `has_default_interrupt`. From the first call on, Ctrl-C
+        waits for the next one, because no gather is possible once a rank has left a step alone.
+        """
+        if _is_main_thread() and self._exit_callbacks:
+            self._is_sharded, self._is_interrupt_released = True, is_pending
+            if is_pending and signal.SIGINT not in self._deferred_calls:
+                self._interrupted_at = None
+                handler: Any = signal.default_int_handler
+                self._record_interrupt(functools.partial(handler, signal.SIGINT, None))
+
+    @contextlib.contextmanager
+    def release_interrupts(self) -> Iterator[None]:
+        """Ctrl-C waits for no other rank in a block whose exception every rank receives."""
+        was_sharded, self._is_sharded = self._is_sharded, False
+        try:
+            yield
+        finally:
+            self._is_sharded = was_sharded
+
     def is_orderly(self, error: BaseException) -> bool:
-        """After SIGTERM, any exception may be its effect, such as a dead DataLoader worker."""
-        return self.is_requested or not isinstance(error, Exception)
+        """After a signal, any exception may be its effect, such as a dead DataLoader worker."""
+        return self.is_requested or self.has_default_interrupt or not isinstance(error, Exception)
 
     def raise_exit(self) -> NoReturn:
         self.is_requested = self._has_raised = True
@@ -125,6 +155,9 @@ class Termination:
             self._wrap_handlers()
             self._deliver_signals()
             yield
+        except BaseException:  # no further boundary may follow
+            self._is_interrupt_released = self.has_default_interrupt
+            raise
         finally:
             if not is_deferred:  # the program has run, and may have replaced a handler
                 self._wrap_handlers()
@@ -133,6 +166,7 @@ class Termination:
 
     def call_deferred_handler(self, number: int = signal.SIGTERM) -> None:
         if _is_main_thread() and (call := self._deferred_calls.pop(number, None)):
+            self._is_interrupt_released &= number != signal.SIGINT
             call()
             if number == signal.SIGINT:
                 self._interrupted_at = None
@@ -154,6 +188,7 @@ class Termination:
                 signal.signal(number, handler.args[0])
         self._exit_callbacks, self._deferred_calls, self._interrupted_at = [], {}, None
         self.is_requested = self._has_raised = self._is_in_step = self._is_timer_signal = False
+        self._is_sharded = self._is_interrupt_released = False
 
     def _set_wait_seconds(self, seconds: float) -> None:
         """A rank that leaves a step alone blocks the others' collectives."""
@@ -191,11 +226,11 @@ class Termination:
             self._record_interrupt(functools.partial(handler, number, frame))
         self._deliver_signals()
 
-    def _record_interrupt(self, call_handler: Callable[[], object]) -> None:
+    def _record_interrupt(self, call_handler: functools.partial[object]) -> None:
         if self._interrupted_at is None:
             self._interrupted_at = time.monotonic()
             self._deferred_calls[signal.SIGINT] = call_handler
-            if self._is_deferred:
+            if self._is_deferred or (self._is_sharded and self.has_default_interrupt):
                 _report_deferred_interrupt()
         elif time.monotonic() - self._interrupted_at < REPEATED_INTERRUPT_SECONDS:
             _report_deferred_interrupt()
@@ -204,7 +239,9 @@ class Termination:
             call_handler()
 
     def _deliver_signals(self) -> None:
-        is_waiting = self._is_in_step and not self._is_overdue
+        is_shared = self._is_sharded and self.has_default_interrupt
+        is_unreleased = is_shared and not self._is_interrupt_released
+        is_waiting = (self._is_in_step or is_unreleased) and not self._is_overdue
         if self._timer is None and (self.is_exit_due or (is_waiting and self._deferred_calls)):
             number = next(iter(self._deferred_calls), signal.SIGTERM)
             self._timer = threading.Timer(self._wait_seconds, self._interrupt_main_thread, [number])

@@ -146,6 +146,7 @@ class RoundRunner(Generic[Progress]):
         self.constants.finish_step()
         self._private_saver.record_boundary()
         self.record_boundary()
+        self.ranks.share_interrupt()
 
     def record_boundary(self) -> None:
         """After SIGTERM, the exit may follow within the next step, or in a swap of weights."""

@@ -111,7 +111,7 @@ class RankGroup:
     def run_and_broadcast(self, function: Callable[[], Result]) -> Result:
         """Run a `function` that writes `module`. Even one that raises may have loaded tensors."""
         try:
-            result = self.run_on_owner(function)
+            result = self.run_on_owner(termination.release_interrupts()(function))
         except BaseException as error:
             if self.is_owner or isinstance(error, Exception):  # otherwise this rank left alone
                 self.broadcast_state()
@@ -139,6 +139,14 @@ class RankGroup:
         except RuntimeError:  # another rank has died, which must not cut off the last upload
             wait([future] if future else [], LAST_WAIT_SECONDS)
             raise
+
+    def share_interrupt(self) -> None:
+        """Call it at each boundary. With shards, any rank's Ctrl-C then raises on all of them."""
+        if self.host_copy and self._group:
+            count = torch.tensor([int(termination.has_default_interrupt)], device="cpu")
+            with record_failure(self._control_group):
+                distributed.all_reduce(count, group=self._control_group)
+            termination.share_interrupt(bool(count))
 
     def wait_for_shards(self) -> None:
         """Call it where ranks may arrive far apart, before a collective that no signal can end."""

@@ -1,0 +1,19 @@
+# A signal that reached two ranks at different collectives lost the steps
+
+**Found by** `python -m benchmarks.interrupted_jobs DIRECTORY 4 8101`. The seed fixes the jobs but not the timing, so a repetition showed neither failure.
+
+| Symptom | Cause | Fix | Test in `tests/torch_adapter/` |
+|---|---|---|---|
+| A Lightning job with DDP hung after SIGTERM. | Lightning 2.6's handler broadcasts in the training group. If it runs before a step on one rank and after it on another, that broadcast pairs with the gradients' reduction. | The callback installs the handler without the broadcast. Lightning's own broadcast before each batch still ends every rank. | `test_sigterm_inside_a_lightning_step_submits_the_steps` |
+| Under FSDP2, Ctrl-C dropped the steps since the last snapshot. | One rank raised before a collective that another had entered, so no gather could follow. | Ctrl-C waits for the next boundary, where the ranks add their flags and raise together. It still takes effect at once in the owner's waits for the cluster, whose error every rank receives. | `test_sigint_between_boundaries_keeps_the_steps_of_every_shard` |
+
+A terminal's Ctrl-C also ends a `DataLoader`'s workers, so an exception while it is pending counts as its effect, as after SIGTERM.
+
+**A wrong guess.** The first test of the hang signalled both ranks inside the optimizer's step, and passed without the fix: blockfed delays handlers there until `finish_step`, where the two broadcasts pair.
+
+**Rejected by reasoning.** Calling a program's own handler on a rank without the signal could run it twice, so only Python's default handler is shared.
+
+**Cost.** Under FSDP2, one reduction of an integer through the host in each step. Without a boundary, Ctrl-C takes effect after 10 s instead of at once. The Lightning fix replaces a private method.
+
+**The benchmark's oracle** accepted every ignored `KeyboardInterrupt`, but failed to parse a traceback with an empty line. It now accepts one on each rank, only in a job that got a second Ctrl-C,
+and only without a frame of blockfed, as in PyTorch's exit handlers.
