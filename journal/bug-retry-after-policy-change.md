@@ -20,7 +20,14 @@ The request has only the base's number, and changes nothing.
 | Ask `/v1/update` with the first ID and no counts | It finally refuses an accepted update that awaits its resend |
 | Never release a masked update's ID | A withdrawn update that never counted could not be submitted again |
 
-**Cost.** One more synced file for each update, and a new endpoint. Below feature level 5, and for an update that 0.4.0 encoded,
+**Cost.** One more synced file for each update, and a new endpoint. Below feature level 5,
 the retry is still refused as a duplicate. A retry that the policy itself forbids raises `PolicyError`, and is not looked up.
 
 **Test.** `tests/cluster/test_retry_after_policy_change.py`.
+
+**What failed.** The retry was reported as accepted as soon as the first update was. An independent test, by a model, showed that neither then counted: after a void
+the first was withdrawn, and blocked the retry's persisted copy, and after a new mask key the study finished without both. The retry now waits for that round's commit or void, as in 0.4.0.
+
+**An update that 0.4.0 encoded** has no digest. After a refusal, the site computes the retry's ID with the counts of each declaration from that base in its egress log,
+and for a masked update looks it up in `masked-updates.json`, which now keeps released IDs. The unrounded counts are unknown, so equal values and steps suffice. That reads the log once for each refusal.
+A leader of 0.4.0 answers only a whole declaration, which the new policy may forbid, so that case stays open.

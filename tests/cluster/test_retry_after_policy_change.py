@@ -5,6 +5,7 @@ import pytest
 from blockfed import Client, PolicyError, UpdateRefusedError
 from blockfed.protocol.sites import SUBMIT_UPDATE
 from blockfed.site.privacy.mask_setup import set_policy_value
+from blockfed.site.submission import equivalent_updates
 from blockfed.site.submission.delivery import UpdateDelivery
 from blockfed.site.submission.outbox import Outbox
 from blockfed.transport.leader import LeaderClient
@@ -60,12 +61,44 @@ def test_retry_after_a_change_of_rounding(federation, is_committed, old_multiple
         federation.close_round()
     set_policy_value(client.directory, "round_counts_to", new_multiple)
 
-    retry = submit_noise(client, base)
+    retry = client.start_update(base, add_noise(base, 0), COUNTS, timeout=TIMEOUT)
+    if not is_committed:  # after a void, the first update would be withdrawn
+        with pytest.raises(TimeoutError):
+            retry.wait_until_accepted(2)
     federation.close_round()
 
     assert retry.wait(TIMEOUT) == first.wait(TIMEOUT)
     with pytest.raises(UpdateRefusedError, match="duplicate_update"):
         submit_noise(client, base, {"fusion": 456})
+
+
+@pytest.mark.parametrize("is_committed", [True, False])
+def test_retry_of_an_update_that_release_040_encoded(federation, is_committed):
+    (client,) = federation.add_clients(1)
+    base = client.fetch_version(timeout=TIMEOUT)
+    first = submit_noise(client, base)
+    if is_committed:
+        federation.close_round()
+    (client.directory / equivalent_updates.FILE_NAME).unlink()  # that release has no such file
+    set_policy_value(client.directory, "round_counts_to", 10)
+
+    retry = client.start_update(base, add_noise(base, 0), COUNTS, timeout=TIMEOUT)
+    federation.close_round()
+
+    assert retry.wait(TIMEOUT) == first.wait(TIMEOUT)
+    with pytest.raises(UpdateRefusedError, match="duplicate_update"):
+        client.submit_update(base, add_noise(base, 1), COUNTS, timeout=TIMEOUT)
+
+
+@pytest.mark.xfail(strict=True, raises=UpdateRefusedError, reason="README.md#known-issues")
+def test_retry_below_the_feature_level_of_the_lookup(federation, monkeypatch):
+    monkeypatch.setattr("blockfed.site.submission.delivery.FIND_UPDATE_FEATURE_LEVEL", 99)
+    (client,) = federation.add_clients(1)
+    first = submit_noise(client, base := client.fetch_version(timeout=TIMEOUT))
+    federation.close_round()
+    set_policy_value(client.directory, "round_counts_to", 10)
+
+    assert submit_noise(client, base).wait(TIMEOUT) == first.wait(TIMEOUT)
 
 
 def test_retry_that_the_first_update_overtakes_has_its_outcome(federation, monkeypatch):
@@ -75,7 +108,7 @@ def test_retry_that_the_first_update_overtakes_has_its_outcome(federation, monke
     federation.close_round()
     set_policy_value(client.directory, "round_counts_to", 10)
 
-    async def miss_first_lookup(_self, _update):
+    async def miss_first_lookup(_self, _update, _ids):
         monkeypatch.undo()
 
     monkeypatch.setattr(UpdateDelivery, "_wait_for_equivalent_update", miss_first_lookup)
@@ -98,7 +131,8 @@ def test_withdrawn_id_is_never_sent_and_its_content_counts(federation, monkeypat
     assert not any(withdrawn_id in body or '"fusion":123' in body for body in requests)
 
 
-def test_masked_update_after_a_stricter_policy(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_from_040", [False, True])
+def test_masked_update_after_a_stricter_policy(tmp_path, monkeypatch, is_from_040):
     counts = dict.fromkeys(BLOCKS, 100)
     with start_federation(tmp_path) as masked:
         base = masked.fetch_version()
@@ -107,6 +141,8 @@ def test_masked_update_after_a_stricter_policy(tmp_path, monkeypatch):
         store_update(monkeypatch, masked.clients[4], masked.clients[4].fetch_version(), counts)
         masked.close_round()
         for index in (0, 4):
+            if is_from_040:
+                (masked.directories[index] / equivalent_updates.FILE_NAME).unlink()
             set_policy_value(masked.directories[index], "min_contributors", 4)
         resumed_tasks, start_update = {}, UpdateDelivery.start_update
 

@@ -14,6 +14,7 @@ from blockfed.storage.records import read_record, write_record
 
 FILE_NAME = "masked-updates.json"
 MAX_ID_COUNT = 256
+RELEASED_SUFFIX = " released"  # of the content ID of an update that may still have counted
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +37,12 @@ def release_update_id(site_directory: Path, update_id: str) -> None:
     """Let the content of a refused or withdrawn update be submitted with other parameters."""
     path = site_directory / FILE_NAME
     with hold_file_lock(path.with_suffix(".lock")):
-        ids = {key: other for key, other in _read_ids(path).items() if other != update_id}
+        ids = {
+            key.removesuffix(RELEASED_SUFFIX) + RELEASED_SUFFIX
+            if other == update_id
+            else key: other
+            for key, other in _read_ids(path).items()
+        }
         write_record(path, _UpdateIds(by_content_id=ids))
 
 
@@ -49,7 +55,14 @@ def replace_update_id(site_directory: Path, old_id: str, new_id: str) -> None:
 
 
 def is_update_id_assigned(site_directory: Path, update_id: str) -> bool:
-    return update_id in _read_ids(site_directory / FILE_NAME).values()
+    ids = _read_ids(site_directory / FILE_NAME)
+    return any(other == update_id for key, other in ids.items() if RELEASED_SUFFIX not in key)
+
+
+def list_update_ids(site_directory: Path, content_id: str) -> list[str]:
+    """Return the ID that `content_id` has, and the last one that was released."""
+    ids = _read_ids(site_directory / FILE_NAME)
+    return [ids[key] for key in (content_id, content_id + RELEASED_SUFFIX) if key in ids]
 
 
 def _read_ids(path: Path) -> dict[str, str]:

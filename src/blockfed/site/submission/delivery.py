@@ -6,7 +6,7 @@ import copy
 import itertools
 import logging
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import partial
 from pathlib import Path
 from typing import NoReturn
@@ -43,7 +43,7 @@ from blockfed.site.privacy.masked_update_ids import (
 from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError, WithdrawnUpdateError
 from blockfed.site.privacy.residency import check_server_regions
 from blockfed.site.submission.egress import EgressGuard
-from blockfed.site.submission.equivalent_updates import find_equivalent_ids
+from blockfed.site.submission.equivalent_updates import find_equivalent_ids, find_unrecorded_ids
 from blockfed.site.submission.outbox import (
     CorruptOutboxError,
     Outbox,
@@ -77,6 +77,7 @@ class PendingUpdate:
     def __init__(self, entry: OutboxEntry, *, is_resumed: bool) -> None:
         self.entry = entry
         self.declaration = entry.declaration
+        self.compute_content_id = entry.compute_content_id
         self.is_resumed = is_resumed  # an earlier process submitted it
         self.is_withdrawn = False  # it only asks whether it has already counted
         self.size_ratios: tuple[float, ...] = ()  # of each more exact allowed encoding to its own
@@ -289,27 +290,38 @@ class UpdateDelivery:
         self, update: PendingUpdate, send: Callable[[], Awaitable[Outcome]]
     ) -> Outcome:
         """An update shares its outcome with each one of the same content and another ID."""
-        if outcome := await self._wait_for_equivalent_update(update):
+        update_id = update.declaration.update_id
+        ids = await asyncio.to_thread(find_equivalent_ids, self._directory, update_id)
+        if outcome := await self._wait_for_equivalent_update(update, ids):
             return outcome
         try:
             return await send()
         except UpdateRefusedError:
-            if outcome := await self._wait_for_equivalent_update(update):
+            ids = await asyncio.to_thread(find_equivalent_ids, self._directory, update_id)
+            if update.compute_content_id:
+                arguments = self._directory, update.declaration.base, update.compute_content_id
+                ids |= await asyncio.to_thread(find_unrecorded_ids, *arguments)
+            if outcome := await self._wait_for_equivalent_update(update, ids):
                 return outcome
             raise
 
-    async def _wait_for_equivalent_update(self, update: PendingUpdate) -> Outcome | None:
-        """Return None once no update with the content of `update` is accepted or committed."""
-        update_id, waits_for_commit = update.declaration.update_id, False
-        if not (ids := await asyncio.to_thread(find_equivalent_ids, self._directory, update_id)):
-            return None
-        while (
-            counted := await self._find_counted_update(update, waits_for_commit)
-        ).update_id in ids:
+    async def _wait_for_equivalent_update(
+        self, update: PendingUpdate, ids: Collection[str]
+    ) -> Outcome | None:
+        """Return None once none of the updates `ids` is accepted or committed.
+
+        Such an acceptance is not that of `update`: the site may be unable to resend the other one.
+        """
+        waits_for_commit = False
+        while ids:
+            counted = await self._find_counted_update(update, waits_for_commit)
+            if counted.update_id not in ids:
+                break
             if counted.outcome:
                 return counted.outcome
-            update.accepted_or_done.set()
+            update.wait_cause = "the update waits for the commit of one with the same content"
             waits_for_commit = True
+        update.wait_cause = None
         return None
 
     async def _find_counted_update(

@@ -4,11 +4,16 @@ An ID covers the rounded counts and the masking parameters, so a retry has anoth
 of the site's policy. The digest covers the unrounded counts, and never leaves the site.
 """
 
+import contextlib
 import logging
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record
+from blockfed.site.privacy.egress_log import find_records
+from blockfed.site.privacy.masked_update_ids import list_update_ids
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
@@ -35,6 +40,21 @@ def find_equivalent_ids(site_directory: Path, update_id: str) -> set[str]:
     digests = _read_digests(site_directory / FILE_NAME)
     own_digest = digests.pop(update_id, None)
     return {other_id for other_id, digest in digests.items() if digest == own_digest}
+
+
+def find_unrecorded_ids(
+    site_directory: Path, base: VersionId, compute_content_id: Callable[[Mapping[str, int]], str]
+) -> set[str]:
+    """Return the IDs under which a release before 0.4.1 has sent the same values from `base`."""
+    ids: set[str] = set()
+    with contextlib.suppress(OSError):  # the refusal then stands
+        for record in find_records(site_directory, base.digest):
+            if record.kind == "update" and record.declaration:
+                content_id = compute_content_id(record.declaration.example_counts)
+                update_id = record.declaration.update_id
+                if update_id in (content_id, *list_update_ids(site_directory, content_id)):
+                    ids.add(update_id)
+    return ids - _read_digests(site_directory / FILE_NAME).keys()
 
 
 def _read_digests(path: Path) -> dict[str, str]:

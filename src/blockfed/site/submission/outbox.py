@@ -87,7 +87,14 @@ class OutboxRecord(Record):
 
 
 class OutboxEntry:
-    def __init__(self, record: OutboxRecord, file: ChunkFile, values_digest: str = "") -> None:
+    def __init__(
+        self,
+        record: OutboxRecord,
+        file: ChunkFile,
+        values_digest: str = "",
+        compute_content_id: Callable[[Mapping[str, int]], str] | None = None,
+    ) -> None:
+        self.compute_content_id = compute_content_id  # with other example counts; only of a draft
         self.declaration = record.declaration
         self.values_digest = values_digest  # of the base and the unencoded chunks; only of a draft
         self.record = record
@@ -216,18 +223,17 @@ class Outbox:
         if encoder.faults:
             delete_draft()
         # The ID depends on the content and not on its encoding, so submitting it again is a retry.
-        faults = [fault.detail for fault in encoder.faults]
-        identity = [
-            base.number,
-            base.digest,
-            encoder.example_counts,
-            uncompressed_checksums,
-            faults,
-        ]
-        if step_count:  # so that a refused update can be submitted again with its step count
-            identity.append(step_count)
+        faults, counts = [fault.detail for fault in encoder.faults], dict(encoder.example_counts)
+
+        def compute_content_id(other_counts: Mapping[str, int]) -> str:
+            all_counts = {**counts, **other_counts}
+            identity = [base.number, base.digest, all_counts, uncompressed_checksums, faults]
+            if step_count:  # so that a refused update can be submitted again with its step count
+                identity.append(step_count)
+            return compute_digest(json.dumps(identity, sort_keys=True).encode())[:32]
+
         declaration = Declaration(
-            update_id=compute_digest(json.dumps(identity, sort_keys=True).encode())[:32],
+            update_id=compute_content_id({}),
             base=base,
             example_counts={
                 b: n for b, n in encoder.example_counts.items() if b not in omitted_blocks
@@ -256,7 +262,7 @@ class Outbox:
         if not encoder.faults:
             temporary_path.with_suffix(DRAFT_SUFFIX).write_bytes(record.encode())
         values = json.dumps([base.digest, uncompressed_checksums], sort_keys=True).encode()
-        return OutboxEntry(record, file, compute_digest(values)), temporary_path
+        return OutboxEntry(record, file, compute_digest(values), compute_content_id), temporary_path
 
     def store_entry(self, entry: OutboxEntry, temporary_path: Path) -> OutboxEntry:
         """Make the result of `encode_update` durable. Its chunks can be read meanwhile.
