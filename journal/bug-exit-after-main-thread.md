@@ -17,3 +17,6 @@ it deadlocked with a thread that joins all others, and that it missed an update 
 **Cost.** None before the exit.
 
 **Test.** `tests/cluster/test_retries_and_timeouts.py`.
+
+An `atexit` handler that precedes the import runs after ours, so an update that it started without waiting was not persisted. Waiting in `start_update` would block
+a handler that then calls `close(persist=False)` during an outage. Instead, `atexit` holds an object whose finalizer runs the handlers: CPython releases it after the last handler, while daemon threads still run.

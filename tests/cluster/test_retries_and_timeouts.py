@@ -35,6 +35,9 @@ def train_round():
     has_hook_run.wait()
     base = client.fetch_version()
     update = base, {k: x + 1 for k, x in base.tensors.items()}, {"fusion": 1}
+    if sys.argv[2] == "atexit_start":  # the exit persists only an accepted update
+        pending_update = client.start_update(*update)._update
+        return client.run_coroutine(pending_update.wait_until_accepted(), None)
     if sys.argv[2] != "atexit_wait":
         return client.submit_update(*update)
     submission = client.start_update(*update)
@@ -183,7 +186,7 @@ def test_update_from_a_retained_version_uses_the_current_settings(federation, ch
     assert sorted(submission.wait(TIMEOUT).held_blocks) == sorted(COUNTS)
 
 
-@pytest.mark.parametrize("mode", ["thread", "executor", "atexit", "atexit_wait"])
+@pytest.mark.parametrize("mode", ["thread", "executor", "atexit", "atexit_wait", "atexit_start"])
 def test_exit_persists_the_update_of_a_thread_that_outlives_the_main_one(federation, mode):
     command = [sys.executable, "-c", LATE_THREAD_PROGRAM, federation.enroll_site([]), mode]
 

@@ -34,6 +34,15 @@ def _run_first_handlers() -> None:
     _run_exit_handlers()
 
 
+class _Finalizer:
+    """`atexit` releases its arguments after every handler, while daemon threads still run."""
+
+    def __del__(self) -> None:
+        if has_last_hook_run.is_set():  # not if a forked child has only cleared the handlers
+            _run_exit_handlers()
+
+
 # The first runs when the main thread returns, and the second after the program's other threads.
 threading._register_atexit(_run_first_handlers)  # type: ignore[attr-defined]
 atexit.register(_run_last_handlers)
+atexit.register(id, _Finalizer())  # for the updates of handlers that were registered earlier
