@@ -24,4 +24,5 @@ it.
 
 A third test found that this also finished a study whose training jobs had all crashed, so that the corrected script
 trained nothing; the trial now stops instead. And a job's prompt on the terminal stopped the shell with its group.
-**Still open:** a job that never sends an update looks like a slow one, so a trial below K beside it does not end.
+A job that never sends an update looks like a slow one, so a trial below K beside it did not end. Only a time limit separates them: it now fails after 10 idle rounds and 30 minutes,
+and names that job. The cost is that a job that starts more slowly needs a longer `rounds.duration_seconds`.

@@ -162,17 +162,19 @@ def test_rounds_before_the_first_update_of_a_slow_job_are_not_idle():
     assert trial._idle_numbers == []
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it may only be slow")
-def test_trial_ends_beside_a_job_that_never_sends_an_update():
+def test_trial_ends_beside_a_job_that_never_sends_an_update(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 0)
+    monkeypatch.setattr(trial_module, "time", clock)
     trial = build_trial(active=None, silent=None)
 
     def run_rounds():
         for number in range(1, 1000):
             trial._last_rounds = {"active": number, "silent": 0}
+            clock.monotonic = lambda seconds=10 * number: seconds
             status = SimpleNamespace(is_finished=False, latest=SimpleNamespace(number=number))
             trial._count_idle_round(status, is_idle=True)
 
-    with pytest.raises(BlockfedError):
+    with pytest.raises(BlockfedError, match=r"in 181 rounds.*'silent' sent no update"):
         run_rounds()
 
 

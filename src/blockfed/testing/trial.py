@@ -25,6 +25,7 @@ STOP_TIMEOUT_SECONDS = 60  # for a job to save its progress after SIGTERM
 # Rounds in which every block is held for one of these reasons count toward no stopping rule.
 IDLE_REASONS = frozenset({HoldReason.TOO_FEW_CONTRIBUTORS, HoldReason.FROZEN})
 MAX_IDLE_ROUNDS = 10  # consecutive ones, each after a new update of every remaining job
+MAX_IDLE_SECONDS = 1800  # after these, a job without an update no longer delays that count
 READER_GRACE_SECONDS = 10  # for read-only jobs to end by themselves, after the last training one
 # Any end of this process ends the script's input. It then kills its process group, and each process
 # that has inherited the job's ID, such as a rank of torchrun in its own session.
@@ -135,7 +136,8 @@ class Trial:
         self._max_concurrent = min(max_concurrent or len(jobs), len(jobs))
         self._last_rounds: dict[str, int] = {}  # by site
         self._idle_numbers: list[int] = []  # of the rounds that count toward MAX_IDLE_ROUNDS
-        self._trained_at = time.monotonic()
+        self._idle_round_count = 0  # also without an update of every job
+        self._trained_at = self._advanced_at = time.monotonic()
 
     def run(self) -> ClusterStatus:
         """Return the cluster's status once every job has ended by itself, and its update counts."""
@@ -171,15 +173,27 @@ class Trial:
         trainers, numbers = self._list_remaining_trainers(), self._idle_numbers
         if not (is_idle and trainers) or status.is_finished:
             numbers.clear()
-        elif all(self._last_rounds.get(job.name, 0) > max(numbers, default=0) for job in trainers):
+            self._idle_round_count, self._advanced_at = 0, time.monotonic()
+            return
+        self._idle_round_count += 1
+        last_number = max(numbers, default=status.latest.number - self._idle_round_count)
+        silent_names = [j.name for j in trainers if self._last_rounds.get(j.name, 0) <= last_number]
+        if not silent_names:
             numbers.append(status.latest.number)
-        if len(numbers) >= MAX_IDLE_ROUNDS:
-            names = [job.name for job in self._jobs if job.exit_status]
-            raise BlockfedError(
+        is_overdue = time.monotonic() - self._advanced_at > MAX_IDLE_SECONDS
+        if (self._idle_round_count if is_overdue else len(numbers)) >= MAX_IDLE_ROUNDS:
+            message = (
                 "the trial is stopped, because no block had its min_contributors in "
-                f"{len(numbers)} rounds"
-                + (f"; it failed at {format_names(names)}" if names else "")
+                f"{self._idle_round_count} rounds"
             )
+            if names := [job.name for job in self._jobs if job.exit_status]:
+                message += f"; it failed at {format_names(names)}"
+            if silent_names:
+                message += (
+                    f"; {format_names(silent_names)} sent no update. If a job is only slow, "
+                    "raise rounds.duration_seconds"
+                )
+            raise BlockfedError(message)
 
     def _finish_for_readers(self, status: ClusterStatus) -> None:
         """Read-only jobs may wait for a final version, which no stopping rule would now bring."""
