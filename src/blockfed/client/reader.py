@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 from collections.abc import Iterable, Iterator
+from concurrent.futures import CancelledError
 from dataclasses import replace
 from pathlib import Path
 
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.frozen_base import FrozenBaseReader
-from blockfed.client.leases import lease_versions
+from blockfed.client.leases import RELEASE_TIMEOUT_SECONDS, lease_versions
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import Session
 from blockfed.client.version_cache import Version, VersionCache
@@ -70,10 +71,13 @@ class VersionReader(Session):
         on_progress: ProgressCallback | None = None,
     ) -> Version:
         """Like `fetch_named_version`, but also write the version to `path` as safetensors."""
-        read = self._read_named_version(Path(path).parent, name, on_progress)
-        version, layout = self.run_coroutine(read, timeout)
-        write_version_file(Path(path), layout.schema, version)
-        return version
+
+        async def export_version() -> Version:
+            version, layout = await self._read_named_version(Path(path).parent, name, on_progress)
+            await asyncio.to_thread(write_version_file, Path(path), layout.schema, version)
+            return version
+
+        return self.run_coroutine(export_version(), timeout)
 
     def resolve_version_name(self, name: str, timeout: float | None = None) -> int:
         """Return the number of the version `name`, or raise `VersionUnavailableError`."""
@@ -84,12 +88,15 @@ class VersionReader(Session):
         self, numbers: Iterable[int], timeout: float | None = None
     ) -> Iterator[set[int]]:
         """Yield those of `numbers` that are retained, and keep them until the block ends."""
-        stack = contextlib.AsyncExitStack()
+        stack, release_timeout = contextlib.AsyncExitStack(), 0
         lease = lease_versions(self._leader, numbers)
         try:
-            yield self.run_coroutine(stack.enter_async_context(lease), timeout)
+            leased_numbers = self.run_coroutine(stack.enter_async_context(lease), timeout)
+            release_timeout = RELEASE_TIMEOUT_SECONDS
+            yield leased_numbers
         finally:
-            self.run_coroutine(stack.aclose(), None)
+            with contextlib.suppress(TimeoutError, CancelledError):  # the release continues
+                self._start_coroutine(stack.aclose()).result(release_timeout)
 
     def _download_version(
         self,

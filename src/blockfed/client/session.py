@@ -82,7 +82,7 @@ class Session:
         future = self._start_coroutine(coroutine, timeout)
         try:
             try:
-                future.exception(_add_grace(math.inf if timeout is None else timeout))
+                future.exception(_add_grace(math.inf if timeout is None else max(0, timeout)))
             except TimeoutError:
                 cause = "the client's thread is blocked, as by a stalled disk or by on_progress"
                 raise TimeoutError(f"timed out after {timeout} s: {cause}") from None
@@ -188,5 +188,5 @@ class Session:
 
 def _add_grace(seconds: float) -> float | None:
     """Return the timeout of a thread that waits for the event loop to keep a deadline."""
-    seconds = max(0, seconds) + LOOP_GRACE_SECONDS
+    seconds = max(0, seconds + LOOP_GRACE_SECONDS)
     return seconds if seconds < threading.TIMEOUT_MAX else None

@@ -376,7 +376,12 @@ class Client(SiteReader):
 
         Pass each one's `version_number` to `fetch_retained_version`, and report an evaluation.
         """
-        return list_unanswered_requests(self.directory, self.get_round_info(timeout).status)
+
+        async def list_requests() -> list[RequestedEvaluation]:
+            status = (await fetch_round_info(self._leader, None)).status
+            return await asyncio.to_thread(list_unanswered_requests, self.directory, status)
+
+        return self.run_coroutine(list_requests(), timeout)
 
     def finish_evaluation_request(self, request: RequestedEvaluation) -> None:
         """Record in the site directory that `request` is answered."""
@@ -397,8 +402,13 @@ class Client(SiteReader):
         Numbers give a mean and a standard deviation, and a histogram if `bins` has their edges.
         Cells below the policy's `min_cell_count` are suppressed. Raises `PolicyError`.
         """
-        prepared = prepare_report(self.directory, example_counts, features, bins)
-        return self.run_coroutine(send_report(self._leader, self.directory, prepared), timeout)
+
+        async def prepare_and_send() -> StatisticsReport:
+            arguments = self.directory, example_counts, features, bins
+            prepared = await asyncio.to_thread(prepare_report, *arguments)
+            return await send_report(self._leader, self.directory, prepared)
+
+        return self.run_coroutine(prepare_and_send(), timeout)
 
     def _persist_during_exit(self) -> None:
         if has_last_hook_run.is_set():

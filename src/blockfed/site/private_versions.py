@@ -13,7 +13,6 @@ from blockfed.client.reader import VersionReader
 from blockfed.client.version_cache import Version
 from blockfed.client.version_file import write_version_file
 from blockfed.errors import BlockfedError
-from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema, format_names
 from blockfed.protocol.rpc import Empty
@@ -104,16 +103,17 @@ class SiteReader(VersionReader):
     ) -> Version:
         """Like `export_named_version`, with the private blocks that a PyTorch loop kept for it."""
 
-        async def read_version() -> tuple[Profile, Version, Layout]:
-            profile, directory = await self._fetch_profile(), Path(path).parent
-            return profile, *await self._read_named_version(directory, name, on_progress, profile)
+        def write_model(profile: Profile, version: Version, schema: Schema) -> None:
+            file = _open_private_file(self.directory, version.id, schema, profile.modalities)
+            write_version_file(Path(path), schema, version, file)
 
-        profile, version, layout = self.run_coroutine(read_version(), timeout)
-        private_file = _open_private_file(
-            self.directory, version.id, layout.schema, profile.modalities
-        )
-        write_version_file(Path(path), layout.schema, version, private_file)
-        return version
+        async def export_model() -> Version:
+            profile, directory = await self._fetch_profile(), Path(path).parent
+            version, layout = await self._read_named_version(directory, name, on_progress, profile)
+            await asyncio.to_thread(write_model, profile, version, layout.schema)
+            return version
+
+        return self.run_coroutine(export_model(), timeout)
 
     def prune_private_versions(self) -> None:
         with contextlib.suppress(BlockfedError, OSError):  # the next version's call repeats it
