@@ -45,11 +45,6 @@ A third test, by a model, found that one bad last report of a site that then lef
 A site that reports no later version now counts only in its first absence. An expiry after three absences would come after a plateau of three rounds, and one that
 ignores later reports would select a failed version whenever the failing site skips two. The price: a failing site whose reports lag by two versions objects only once they arrive.
 
-**Still open.** With `max_rounds_without_improvement` of 2, that first absence still completes the plateau, as it does with 3 after two bad reports.
-If a large, weak site leaves, the later means of another metric than `stopping.metric` win although every site is worse. Omitting them would undo the first row's fix, so `--best` only warns.
-Other metrics are compared by their means, so an absent site with up to 25% of the examples can decide, as can a larger one that has left. Each site's value of 120 metrics would
-be 3.8 million values in each comparison at 400 sites.
-
 **Cost.** One value per site and compared version, in the leader's memory and in `version compare`'s reply. With 400 sites, 49 versions and 95% attendance,
 a selection for retention takes 0.10-0.14 s of CPU time, against 0.04-0.05 s with the first fix (three runs each, on a loaded machine).
 
@@ -58,3 +53,29 @@ a selection for retention takes 0.10-0.14 s of CPU time, against 0.04-0.05 s wit
 A further independent test showed that a repaired site's return revived its old bad report against every version in
 between. Counting each site only in its first absence was tried first, and selected a version on which a returning site
 still failed. From its second absence, a site now counts with the better of its last and its next value.
+
+## One rule for every metric
+
+Three wrong answers remained: other metrics than `stopping.metric` used their means; after a large, weak site left, they selected a version that was worse at every site;
+and the first absence of a site that had left still completed a plateau. The alert had the same fault: a weak site that joined looked like a regression.
+
+We looked for one rule, on 3,000 simulated studies with absences, failures, repairs, and sites that join or leave
+([the script](alternatives/best_version_rules.py)). The regret is in points of the true mean over the sites that stay.
+
+| Rule | Mean regret | Studies with a regret over 1 | Worse than another version at every common site |
+|---|---|---|---|
+| The means, as other metrics had | 0.247 | 202 | 307 |
+| Only the common sites | 0.051 | 28 | 5 |
+| The smallest of each version's largest deficits at the common sites | 0.039 | 20 | 6 |
+| The rules above | 0.030 | 17 | 22 |
+| Fill each gap with the mean of its two ends | 0.022 | 13 | 14 |
+| The common sites, and each gap filled with its better end (chosen) | 0.031 | 19 | 19 |
+
+The common sites alone select the version that a failing site happened to skip. Filling alone has the lowest regret, but lets a version win by a value that a later one
+earned, and by reasoning the mean of both ends revives a repaired site's failure. The chosen rule equals the previous one within the noise, without its cases for a first and a further absence.
+Its price: `[70, 70, 70, 70]`, `[71, 71, 71, 10]`, `[72, 72, 72]` now selects the last version until the fourth site reports again. Those are the reports of a site that has left, too.
+
+The leader now keeps each site's value of every metric, as 6 bytes, and sends only its selections. `--best` waits until it has read every ledger;
+after a failover it had silently compared means. [The memory](bug-per-class-metrics.md) is measured separately.
+
+**Test.** `tests/model/test_best_versions.py`, `test_each_metric_is_compared_at_the_same_sites`, and the steering schedules, which set `stopping.metric` in two of three.

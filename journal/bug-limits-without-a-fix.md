@@ -13,7 +13,6 @@
 | A loss term that pulls toward old weights undoes a version. | `test_training_loops.py` | Its gradients equal those of data that disagrees with the version. |
 | `audit agreement` names an honest site with another prevalence, and misses shuffled labels among three sites. | `test_bad_sites.py` | [No limit on the cosines](agreement.md) separates them. The alert changes no weight. |
 | After a late revocation or exclusion, the version that is then the best may be deleted. | `test_best_version.py` | Any version can become the best, so only retaining all of them is right. `--best` warns. |
-| An evaluation with over 1,000 times the others' examples is omitted. | `test_residual_errors.py` | [A large site, and a count of tokens](bug-large-evaluation.md) |
 | Refusals reveal the median norm. | `test_bad_sites.py` | [An honest norm of 910 medians, and a 1,000-fold fault](bug-probed-norm-limit.md) |
 | After a crash, a mask node waits for the absent one. | `test_availability.py` | [A current disk, and a copy from before a commit with the absent node](bug-mask-node-restart-beside-absent-one.md) |
 | A lost or revoked member of a sealed round holds its blocks. | `test_masked_sums.py` | [A lost update, and an operator that claims its loss](review-masking.md#a-lost-or-revoked-member) |

@@ -10,7 +10,7 @@ from blockfed.model.evaluation import EvaluationReport
     ("honest_counts", "inflated_counts"),
     [
         ([1000], [10**12]),
-        ([1000, 900, 1100], [10**7]),
+        ([1000, 900, 1100], [10**9 + 1]),
         ([1000, 900, 1100], [10**12, 10**11]),
         ([7000, 1000, 1000, 1000], []),
         ([1, 1, 2000], []),
@@ -32,7 +32,9 @@ def test_only_inflated_counts_are_left_out_in_any_order(honest_counts, inflated_
         )
 
 
-@pytest.mark.parametrize(("count", "weight"), [(4000, 4000), (5000, 4000), (20_000, 4000)])
+@pytest.mark.parametrize(
+    ("count", "weight"), [(4000, 4000), (5000, 4000), (50_000, 4000), (10**9, 4000)]
+)
 def test_report_of_a_large_site_counts_with_a_limited_weight(count, weight):
     reports = [
         EvaluationReport(site=str(i), version_number=0, example_count=n, metrics={"auc": value})
@@ -43,12 +45,14 @@ def test_report_of_a_large_site_counts_with_a_limited_weight(count, weight):
 
     assert (summary.site_count, summary.example_count) == (4, 60 + weight)
     assert summary.mean == pytest.approx(0.604, abs=1e-3)
+    assert summary.lowest.site == "3"
+    assert summary.format_omissions() == ("'3' with a limited weight" if weight < count else "")
 
 
 def test_omitted_reports_are_counted():
     reports = [
         EvaluationReport(site=str(i), version_number=0, example_count=count, metrics={"auc": 0.5})
-        for i, count in enumerate([20, 20, 20, 50_000])
+        for i, count in enumerate([20, 20, 20, 10**10])
     ]
 
     assert summarize_reports(reports, 200)["auc"].omitted_site_count == 1

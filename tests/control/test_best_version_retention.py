@@ -100,10 +100,7 @@ def test_absent_site_does_not_end_an_improving_study(cluster, absent_count):
     assert operator.find_best_version("auc") == 5
 
 
-@pytest.mark.parametrize(
-    "round_count",
-    [3, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="its first absence counts"))],
-)
+@pytest.mark.parametrize("round_count", [2, 3])
 def test_site_that_fails_and_leaves_does_not_end_an_improving_study(cluster, round_count):
     cluster.operator.change_settings(
         {"stopping.metric": "auc", "stopping.max_rounds_without_improvement": round_count}
@@ -119,6 +116,28 @@ def test_site_that_fails_and_leaves_does_not_end_an_improving_study(cluster, rou
                 clients[3].report_evaluation(version, {"auc": 0.8 if number == 1 else 0.5}, 100)
 
     assert cluster.operator.find_best_version("auc") == 5
+
+
+def test_each_metric_is_compared_at_the_same_sites(cluster):
+    cluster.operator.change_settings({"retention.best_versions": 1})
+    with ExitStack() as stack:
+        clients = [stack.enter_context(Client(cluster.enroll_site(name))) for name in "abcd"]
+        for aucs in [
+            (0.8, 0.8, 0.8, 0.4),
+            (0.81,) * 3,
+            (0.82, 0.82, 0.82, 0.42),
+            *[(0.5,) * 4] * 4,
+        ]:
+            version = run_rounds(cluster, clients[0], 1)
+            for client, auc in zip(clients, aucs, strict=False):
+                client.report_evaluation(version, {"auc": auc}, 100)
+    for _ in range(2):  # before and after a restart of the leader
+        rows = cluster.operator.compare_versions(timeout=60).list_rows("auc")
+        assert [row.version_number for row in rows if row.is_best] == [3]
+        assert cluster.operator.find_best_version("auc", timeout=60) == 3
+        assert cluster.operator.get_status(60).best_versions == (3,)
+        cluster.replicas[0].kill()
+        cluster.replicas[0].start()
 
 
 def test_counts_by_metric_take_one_report(cluster, clients):

@@ -89,8 +89,8 @@ def test_best_versions_follow_late_reports_and_outlast_a_restart(cluster, client
 def test_provisional_mean_does_not_displace_a_final_one(cluster, client):
     change_settings(cluster, {"retention.recent_versions": 2})
     client.report_evaluation(version := run_rounds(cluster, client, 1), {"auc": 0.8}, 10)
-    with Client(cluster.enroll_site("second")) as second_client:
-        second_client.report_evaluation(version, {"auc": 0.8}, 10)
+    with Client(late_directory := cluster.enroll_site("late")) as late_client:
+        late_client.report_evaluation(version, {"auc": 0.8}, 10)
     for _ in range(MAX_REPORT_DELAY_ROUNDS):
         cluster.close_round()
     version = run_rounds(cluster, client, 1)
@@ -98,7 +98,7 @@ def test_provisional_mean_does_not_displace_a_final_one(cluster, client):
     cluster.close_round()
     assert cluster.operator.get_status(60).best_versions == (1, version.number)
 
-    with Client(cluster.enroll_site("late")) as late_client:
+    with Client(late_directory) as late_client:
         late_client.report_evaluation(version, {"auc": 0.1}, 10)
     cluster.close_round()
 
@@ -248,12 +248,14 @@ def test_first_report_of_a_federation_finds_its_version(cluster, client):
 def test_provisional_mean_does_not_displace_a_version_that_is_no_longer_recent(cluster, client):
     client.report_evaluation(run_rounds(cluster, client, 1), {"auc": 0.8}, 10)
     with Client(cluster.enroll_site("late")) as late_client:
-        late_client.report_evaluation(late_client.fetch_version(timeout=60), {"auc": 0.8}, 10)
+        first_version = late_client.fetch_version(timeout=60)
+        late_client.report_evaluation(first_version, {"auc": 0.8}, 10)
         client.report_evaluation(version := run_rounds(cluster, client, 3), {"auc": 0.9}, 10)
         late_client.report_evaluation(version, {"auc": 0.9}, 10)
     cluster.close_round()
 
     with Client(cluster.enroll_site("last")) as last_client:
+        last_client.report_evaluation(first_version, {"auc": 0.8}, 10)
         last_client.report_evaluation(version, {"auc": 0.1}, 10)
 
     assert cluster.operator.find_best_version("auc", timeout=60) == 1

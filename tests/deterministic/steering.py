@@ -62,6 +62,10 @@ async def _steer_and_evaluate(simulation):
 
     program = EvaluationProgram(simulation)
     await run_all([steer_study(), program.run_requests()])
+    if program.has_stopping_metric:
+        await simulation.wait_for_progress()
+        await program.check_plateau()
+        await set_finished(simulation, False)
 
 
 async def _steer_study(simulation):

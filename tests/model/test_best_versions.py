@@ -168,7 +168,7 @@ def test_stopping_metric_that_release_040_stored_without_direction_decodes(name)
         pytest.param([[80, 80, 80], [81, 81, 81, 40], [81, 81, 81, 40]], 1, id="new_site"),
         pytest.param([[88, 88, 88, 53], [90, 90, 90, 55], [86, 86, 86]], 1, id="earlier_peak"),
         pytest.param([[60, 60, 60, 80], [70, 70, 70], [69, 69, 69, 94]], 1, id="absent_at_peak"),
-        pytest.param([[70, 70, 70, 70], [71, 71, 71, 10], [72, 72, 72]], 0, id="left_at_failure"),
+        pytest.param([[70, 70, 70, 70], [71, 71, 71, 10], [72, 72, 72]], 2, id="left_at_failure"),
         pytest.param([[70] * 4, [71, 71, 71, 10], [72] * 3, [73] * 3], 3, id="left_after_failure"),
         pytest.param(
             [[70] * 4, [71, 71, 71, 10], [72] * 3, [73] * 3, [74, 74, 74, 10]],
@@ -178,13 +178,18 @@ def test_stopping_metric_that_release_040_stored_without_direction_decodes(name)
         pytest.param(
             [[70] * 4, [71, 71, 71, 10], [72] * 3, [74] * 3, [73] * 4], 3, id="returned_repaired"
         ),
+        pytest.param([[70] * 4, [71, 71, 71, 10], [72] * 3, [73, 73, 73, 10]], 0, id="one_absence"),
+        pytest.param([[71] * 3, [70, 70, 70, 90], [72, 72, 72, 10]], 0, id="new_site_fails"),
+        pytest.param([[80, 80, 80, 40], [79] * 3, [60, 60, 60, 90]], 0, id="later_gain"),
+        pytest.param([[70] * 4, [70] * 3, [70] * 4], 0, id="equal"),
+        pytest.param([[-1.7e308] * 4, [1.7e308] * 3, [1e308] * 4], 1, id="overflow"),
     ],
 )
-def test_stopping_metric_is_compared_at_the_same_sites(values_by_version, expected):
+def test_versions_are_compared_at_the_same_sites(values_by_version, expected):
     check_best_version(summarize_values(values_by_version, [9] * 4), expected)
 
 
-def summarize_values(values_by_version, example_counts, stopping_metric="acc"):
+def summarize_values(values_by_version, example_counts):
     """Each version has a value for each site, or None if that site is absent."""
     summaries = {}
     for number, values in enumerate(values_by_version):
@@ -198,7 +203,7 @@ def summarize_values(values_by_version, example_counts, stopping_metric="acc"):
             for i, x in enumerate(values)
             if x is not None
         ]
-        summaries[number] = summarize_reports(reports, 200, stopping_metric=stopping_metric)
+        summaries[number] = summarize_reports(reports, 200)
     return summaries
 
 
@@ -207,35 +212,25 @@ def check_best_version(summaries, expected):
     assert expected in select_retained_versions(summaries, summaries, (), 100, 1)
 
 
-@pytest.mark.parametrize("stopping_metric", ["acc", None])
-def test_improving_version_is_the_best_after_a_large_site_leaves(stopping_metric):
+def test_improving_version_is_the_best_after_a_large_site_leaves():
     values = [[60 + 3 * n] * (5 if n <= 2 else 4) for n in range(7)]
 
-    check_best_version(summarize_values(values, [200] * 4 + [900], stopping_metric), 6)
+    check_best_version(summarize_values(values, [200] * 4 + [900]), 6)
 
 
-@pytest.mark.parametrize(
-    "stopping_metric",
-    ["acc", pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="the means decide"))],
-)
-def test_worse_version_is_not_the_best_after_a_large_weak_site_leaves(stopping_metric):
+def test_worse_version_is_not_the_best_after_a_large_weak_site_leaves():
     values = [90 - 2 * abs(n - 2) for n in range(7)]
     values = [[x] * 4 + [x - 20] * (n <= 3) for n, x in enumerate(values)]
 
-    check_best_version(summarize_values(values, [200] * 4 + [900], stopping_metric), 2)
+    check_best_version(summarize_values(values, [200] * 4 + [900]), 2)
 
 
-@pytest.mark.parametrize(
-    ("stopping_metric", "site_count", "has_warning"),
-    [(None, 4, True), (None, 5, False), ("acc", 4, False)],
-)
-def test_best_mean_without_a_large_site_warns(caplog, stopping_metric, site_count, has_warning):
-    values = [[60 + n] * (5 if n <= 2 else site_count) for n in range(7)]
+def test_weak_site_that_joins_is_no_regression():
+    values = [[80] * 4 + [50] * (n >= 2) for n in range(9)]
 
-    check_best_version(summarize_values(values, [200] * 4 + [900], stopping_metric), 6)
+    regression = compute_regressions({}, summarize_values(values, [200] * 5))["acc"]
 
-    assert ("has 800 examples, and an earlier version's has 1700" in caplog.text) == has_warning
-    assert bool(caplog.records) == has_warning
+    assert (regression.best_version, regression.version_count) == (0, 0)
 
 
 @pytest.mark.parametrize("peak_number", [5, 11, 30])

@@ -1,6 +1,8 @@
 """The means of the sites' evaluations, whose example counts are limited like those of updates."""
 
 import math
+import sys
+from array import array
 from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 
@@ -13,12 +15,15 @@ from blockfed.model.evaluation import (
     MetricSummary,
     ReportExclusion,
     SiteResult,
+    SiteSamples,
     SiteValue,
     Summaries,
 )
 from blockfed.model.metric_names import is_score_metric
 
 MAX_SCORES = 1.001, 100.1  # as a fraction and in percent, with an allowance for rounding
+MAX_POSSIBLE_COUNT = 10**9  # of one site's examples, unless the other sites count alike
+FLOAT32_RANGE = 1e37
 
 
 def group_by_metric(reports: Iterable[EvaluationReport]) -> dict[str, list[EvaluationReport]]:
@@ -50,20 +55,30 @@ def find_outlier_sites(metric_name: str, values: Mapping[str, float]) -> set[str
 def _select_samples(
     name: str, reports: Collection[EvaluationReport], max_count_ratio: float
 ) -> tuple[dict[str, tuple[float, int]], set[str]]:
-    """Return the value and the weight by site with a plausible count, and the outlier sites."""
+    """Return the value and the weight by site with a possible count, and the outlier sites."""
     counts = [report.get_example_count(name) for report in reports]
     limit = _compute_count_limit(counts, max_count_ratio)
     largest_count = max((count for count in counts if count <= limit), default=0)
     samples = {
         report.site: (report.metrics[name], int(min(count, limit)))
         for report, count in zip(reports, counts, strict=True)
-        if not is_count_implausible(count, largest_count, 1, max_count_ratio)
+        if count <= MAX_POSSIBLE_COUNT
+        or not is_count_implausible(count, largest_count, 1, max_count_ratio)
     }
     return samples, find_outlier_sites(name, {site: value for site, (value, _) in samples.items()})
 
 
+def _pack_samples(samples: Mapping[str, tuple[float, int]], sites: tuple[str, ...]) -> SiteSamples:
+    """Use 6 bytes for each site, unless a value or a weight is outside the range of those types."""
+    values, weights = zip(*(samples.get(site, (math.nan, 0)) for site in sites), strict=True)
+    needs_double = any(abs(x) > FLOAT32_RANGE or 0 < abs(x) < 1 / FLOAT32_RANGE for x in values)
+    codes = ("d" if needs_double else "f") + ("H" if max(weights) < 1 << 16 else "f")
+    packed = array(codes[0], values).tobytes(), array(codes[1], weights).tobytes()
+    return SiteSamples(sites, *packed, codes)
+
+
 def _summarize_metric(
-    name: str, reports: Collection[EvaluationReport], max_count_ratio: float, keeps_samples: bool
+    name: str, reports: Collection[EvaluationReport], max_count_ratio: float, sites: tuple[str, ...]
 ) -> MetricSummary:
     samples, outliers = _select_samples(name, reports, max_count_ratio)
     empty = MetricSummary(omitted_site_count=len(reports) - len(samples))
@@ -74,7 +89,15 @@ def _summarize_metric(
         lowest, highest = (SiteValue(site=site, value=x) for x, site in (min(values), max(values)))
         empty = empty.replace(lowest=lowest, highest=highest)
     samples = {site: sample for site, sample in samples.items() if site not in outliers}
-    return (empty.replace(samples=samples) if keeps_samples else empty).add_values(samples.values())
+    limited_sites = (
+        r.site
+        for r in reports
+        if r.site in samples and samples[r.site][1] < r.get_example_count(name)
+    )
+    summary = empty.replace(
+        limited_sites=tuple(sorted(limited_sites)), samples=_pack_samples(samples, sites)
+    )
+    return summary.add_values(samples.values())
 
 
 def remove_excluded_values(
@@ -103,8 +126,10 @@ def summarize_reports(
     """Return the means of all `reports` on one version, for the metrics with the most sites."""
     groups = group_by_metric(report for report in reports if report.site not in revoked_sites)
     names = sorted(groups, key=lambda name: (name != stopping_metric, -len(groups[name]), name))
+    sites = {report.site for group in groups.values() for report in group}
+    shared_sites = tuple(sorted(map(sys.intern, sites)))
     return {
-        name: _summarize_metric(name, groups[name], max_count_ratio, name == stopping_metric)
+        name: _summarize_metric(name, groups[name], max_count_ratio, shared_sites)
         for name in names[:MAX_METRICS_PER_VERSION]
     }
 

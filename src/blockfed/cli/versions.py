@@ -141,11 +141,10 @@ def show_version(
         )
     if names := [name for name, metric in evaluation.items() if metric.omitted_site_count]:
         console.print(
-            f"The means of {format_names(names)} omit a report with an implausible example count. "
-            "If a site is that large, raise rounds.max_count_ratio."
+            f"The means of {format_names(names)} omit a report with an impossible example count."
         )
     for name, metric in evaluation.items():
-        if metric.outlier_sites:
+        if metric.outlier_sites or metric.limited_sites:
             console.print(f"The mean of {name!r} has {metric.format_omissions()}.")
 
 

@@ -16,17 +16,27 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import StoppingConfig
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, MetricSummary, Summaries
 from blockfed.model.metric_names import is_loss_metric, list_directions
+from blockfed.model.record import Record
 from blockfed.model.schema import format_names
+from blockfed.model.site_comparison import VersionComparer
 
 MIN_COVERAGE = 0.75  # of a metric's typical site count, and of its typical example count
-MIN_COMMON_COVERAGE = 0.5  # of the smaller site count, for a comparison at the common sites
 MIN_LASTING_ABSENCE = 3  # consecutive evaluated versions with few examples
 MIN_RELATIVE_REGRESSION = 0.01
 NO_STOPPING = StoppingConfig.model_construct()
 
 Direction = Literal["max", "min"]
 MetricSeries = dict[int, MetricSummary]  # by version, in ascending order
-Samples = dict[str, tuple[float, int]]  # the value and the weight, by site
+
+
+class Selection(Record):
+    """What `--best` selects in one metric and direction."""
+
+    number: int  # the best retained version
+    optimum: int  # the best version, which may be deleted
+
+
+Selections = dict[str, dict[int, Selection]]  # by metric name and sign
 
 
 class Regression(NamedTuple):
@@ -76,8 +86,7 @@ def select_comparable(series: MetricSeries) -> MetricSeries:
     many versions with one site determine it. The typical example count is a geometric mean, so that
     a very large site that evaluated one version does not determine it. At least one remains.
 
-    Versions that lack examples for a lasting absence remain if they are the latest ones, because a
-    site has left, or if `samples` allow a comparison at the same sites.
+    Versions that lack examples for a lasting absence remain, as after a large site has left.
     """
     counts = [summary.site_count for summary in series.values()]
     min_count = MIN_COVERAGE * sum(count**2 for count in counts) / max(sum(counts), 1)
@@ -89,75 +98,26 @@ def select_comparable(series: MetricSeries) -> MetricSeries:
     min_count = MIN_COVERAGE * statistics.geometric_mean(example_counts.values() or [1])
     comparable: MetricSeries = {}
     for has_examples, group in groupby(example_counts, lambda n: example_counts[n] >= min_count):
-        *_, last_number = numbers = list(group)
-        if has_examples or (
-            len(numbers) >= MIN_LASTING_ABSENCE
-            and (last_number == max(example_counts) or series[last_number].samples)
-        ):
+        numbers = list(group)
+        if has_examples or len(numbers) >= MIN_LASTING_ABSENCE:
             comparable |= {n: series[n] for n in numbers}
     return comparable
 
 
-def find_optimum(series: MetricSeries, sign: int, candidates: Container[int] | None = None) -> int:
-    """Return the best version, or if that is not among `candidates`, the best of those.
-
-    In ascending order, a version replaces the best so far if its `sign * mean` is larger. An absent
-    site shifts a mean, so with `samples` it must instead be better at the sites that evaluated
-    both, and also if each absent site counts with its last earlier value, as after a real failure.
-    From its second absence, it counts with its next value if that is better, as after a repair, and
-    not at all if it has none.
-    """
-    best_number = min(series)
-    best_samples: Samples = {}  # the last of each site, up to `best_number`
-    last_samples: Samples = {}  # likewise, up to `number`
-    entries = sorted(series.items())
-    for index, (number, summary) in enumerate(entries):
-        last_samples = last_samples.copy()  # `best_samples` may be the same object
-        for site in last_samples.keys() - summary.samples.keys():
-            if site not in entries[index - 1][1].samples:  # a further absence
-                later = (x.samples[site] for _, x in entries[index:] if site in x.samples)
-                last_sample = last_samples[site]
-                if (next_sample := next(later, None)) is None:
-                    del last_samples[site]
-                elif sign * next_sample[0] > sign * last_sample[0]:
-                    last_samples[site] = next_sample[0], last_sample[1]
-        last_samples |= summary.samples
-        best = series[best_number]
-        if number == best_number or (
-            _compare_summaries(summary, best, sign) > 0
-            and not (
-                _needs_site_comparison(summary, best)
-                and sign * _compute_difference(last_samples, best_samples) <= 0
+def select_versions(
+    summaries: Mapping[int, Summaries], retained_numbers: Collection[int]
+) -> Selections:
+    """Apply `--best` to each metric that has a retained comparable version, in both directions."""
+    selections: Selections = defaultdict(dict)
+    for name, series in group_by_metric(summaries).items():
+        numbers = select_comparable(series).keys()
+        for sign in () if numbers.isdisjoint(retained_numbers) else (1, -1):
+            comparer = VersionComparer(series, sign)
+            selections[name][sign] = Selection(
+                number=comparer.find_optimum(numbers, retained_numbers),
+                optimum=comparer.find_optimum(numbers),
             )
-        ):
-            best_number, best_samples = number, last_samples
-    if candidates is None or best_number in candidates:
-        return best_number
-    return find_optimum({n: summary for n, summary in series.items() if n in candidates}, sign)
-
-
-def _compare_summaries(new: MetricSummary, old: MetricSummary, sign: int) -> float:
-    """Return a positive number if `new` is better, and a negative one if `old` is."""
-    if _needs_site_comparison(new, old):
-        return sign * _compute_difference(new.samples, old.samples)
-    return sign * (new.mean - old.mean)
-
-
-def _needs_site_comparison(new: MetricSummary, old: MetricSummary) -> bool:
-    """Return whether the sites differ, and enough are common to tell more than the means."""
-    min_count = MIN_COMMON_COVERAGE * min(new.site_count, old.site_count)
-    new_sites, old_sites = new.samples.keys(), old.samples.keys()
-    return new_sites != old_sites and len(new_sites & old_sites) >= min_count
-
-
-def _compute_difference(new: Samples, old: Samples) -> float:
-    """Return a multiple of the mean difference at the common sites, with the weights of `new`."""
-    divisor = 2 * sum(weight for _, weight in new.values())  # with the halves, against an overflow
-    return math.fsum(
-        (value / 2 - old[site][0] / 2) * (weight / divisor)
-        for site, (value, weight) in new.items()
-        if site in old
-    )
+    return dict(selections)
 
 
 def resolve_sign(
@@ -201,11 +161,13 @@ def select_retained_versions(
     final_numbers = {n for n in stored_numbers if n <= last_final}
     metric_names = {name for n, value in summaries.items() if n >= last_final for name in value}
 
-    def list_provisional_alternatives(series: MetricSeries, sign: int) -> list[int]:
+    def list_provisional_alternatives(series: MetricSeries, comparer: VersionComparer) -> list[int]:
         """A later report can lower a provisional mean, so only a final one displaces another."""
         numbers: list[int] = []
         better: list[MetricSummary] = []
-        for number in _sort_best_first(series, sign):
+        if all(n in final_numbers or n in recent_numbers for n in series):
+            return []
+        for number in _sort_best_first(series, comparer):
             if number in final_numbers:
                 better.append(series[number])
             elif number not in recent_numbers and _has_more_data(series[number], better):
@@ -232,13 +194,13 @@ def select_best_versions(
     current_metric_names: Container[str],
     max_count: int,
     candidate_numbers: Container[int] | None = None,
-    list_alternatives: Callable[[MetricSeries, int], list[int]] = lambda series, sign: [],
+    list_alternatives: Callable[[MetricSeries, VersionComparer], list[int]] = lambda *_: [],
     stopping: StoppingConfig = NO_STOPPING,
 ) -> set[int]:
     """Return up to `max_count` candidates, by default of all `summaries`, that are optimal.
 
     Each metric selects among its comparable versions and, with a lower rank, among all. The
-    results of `list_alternatives(series, sign)` fill the remaining slots.
+    results of `list_alternatives(series, comparer)` fill the remaining slots.
     """
     candidate_numbers = summaries if candidate_numbers is None else candidate_numbers
     ranks = []
@@ -251,13 +213,14 @@ def select_best_versions(
         if name == stopping.metric:
             signs, is_loss = (resolve_sign(name, None, stopping),), False
         for sign in signs:
+            comparer = VersionComparer(all_series, sign)
             entries = [
-                (0, find_optimum(compared, sign, series))
+                (0, comparer.find_optimum(compared, series))
                 for compared in (comparable, series)
                 if compared.keys() & series.keys()
             ]
             primary_number = entries[0][1] if name == stopping.metric else None
-            entries += enumerate([] if is_loss else list_alternatives(series, sign), start=1)
+            entries += enumerate([] if is_loss else list_alternatives(series, comparer), start=1)
             ranks += [
                 _Rank(
                     is_secondary=number != primary_number or index > 0 or number not in comparable,
@@ -275,10 +238,10 @@ def select_best_versions(
     return set(list(dict.fromkeys(rank.version_number for rank in sorted(ranks)))[:max_count])
 
 
-def _list_pareto_front(series: MetricSeries, sign: int) -> list[int]:
+def _list_pareto_front(series: MetricSeries, comparer: VersionComparer) -> list[int]:
     """Return the versions that are optimal for some minimum coverage, the largest first."""
     numbers: list[int] = []
-    for number in _sort_best_first(series, sign):
+    for number in _sort_best_first(series, comparer):
         if _has_more_data(series[number], (series[n] for n in numbers)):
             numbers.append(number)
     return numbers[::-1]
@@ -292,11 +255,11 @@ def _has_more_data(summary: MetricSummary, others: Iterable[MetricSummary]) -> b
     )
 
 
-def _sort_best_first(series: MetricSeries, sign: int) -> list[int]:
-    """Sort by `_compare_summaries`, and equal versions in ascending order."""
+def _sort_best_first(series: MetricSeries, comparer: VersionComparer) -> list[int]:
+    """Sort by `compute_gain`, and equal versions in ascending order."""
 
     def compare_versions(first: int, second: int) -> int:
-        gain = _compare_summaries(series[first], series[second], sign)
+        gain = comparer.compute_gain(first, second)
         return (gain < 0) - (gain > 0) or first - second
 
     return sorted(series, key=functools.cmp_to_key(compare_versions))
@@ -310,13 +273,16 @@ def compute_regressions(
     Losses are included only if there is no other such metric.
     """
     regressions = {}
-    for name, series in group_by_metric({**earlier, **recent}).items():
-        series, (sign, *other_signs) = select_comparable(series), list_directions(name)
+    for name, all_series in group_by_metric({**earlier, **recent}).items():
+        series, (sign, *other_signs) = select_comparable(all_series), list_directions(name)
         if other_signs or recent.keys().isdisjoint(series):
             continue
-        best = series[best_number := find_optimum(series, sign)]
-        limit = sign * best.mean - _compute_tolerance(best, sign)
-        is_worse = (n in recent and sign * series[n].mean < limit for n in reversed(series))
+        comparer = VersionComparer(all_series, sign)
+        best = series[best_number := comparer.find_optimum(series)]
+        limit = -_compute_tolerance(best, sign)
+        is_worse = (
+            n in recent and comparer.compute_gain(n, best_number) < limit for n in reversed(series)
+        )
         count = sum(takewhile(bool, is_worse))
         regressions[name] = Regression(best_number, best.mean, series[max(series)].mean, count)
     return {k: v for k, v in regressions.items() if not is_loss_metric(k)} or regressions

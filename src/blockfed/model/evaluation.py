@@ -3,7 +3,9 @@
 import math
 from collections.abc import Iterable, Sequence
 from functools import cached_property
-from typing import Annotated, Self
+from typing import Annotated, NamedTuple, Self
+
+from pydantic import Field
 
 from blockfed.model.metric_names import list_directions
 from blockfed.model.record import EMPTY_DICT, OMIT_IF_EMPTY, OMIT_IF_NONE, Count, Name, Record
@@ -81,21 +83,31 @@ class SiteValue(Record):
     value: float
 
 
+class SiteSamples(NamedTuple):
+    """The terms of a mean, packed: a leader may hold millions."""
+
+    sites: tuple[str, ...]
+    values: bytes  # NaN for a site that the mean lacks
+    weights: bytes
+    type_codes: str  # of both, as in `array`
+
+
 class MetricSummary(Record):
     mean: float = 0  # weighted by example count; an inflated count is limited
     example_count: int = 0
     site_count: int = 0
-    # Reports with an implausible count, which are not in the other fields. From feature level 3.
+    # Reports with an impossible count, which are not in the other fields. From feature level 3.
     omitted_site_count: Annotated[int, OMIT_IF_EMPTY] = 0
     # No ledger stores the remaining fields.
     # Sites whose score is impossible in the others' unit, and the mean with them.
     outlier_sites: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
     mean_with_outliers: Annotated[float | None, OMIT_IF_NONE] = None
+    # Sites whose example count dwarfs the others', so that their weight is lower.
+    limited_sites: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
     # The extremes of the values in `mean`. None if a ledger with reports is lost.
     lowest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
     highest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
-    # The value and the weight by site. Only in a comparison of versions, for `stopping.metric`.
-    samples: Annotated[dict[str, tuple[float, int]], OMIT_IF_EMPTY] = EMPTY_DICT
+    samples: Annotated[SiteSamples | None, Field(exclude=True)] = None  # only at the leader
 
     def list_worst_sites(self, metric_name: str, direction: str | None = None) -> list[SiteValue]:
         """Return the worst site, or both extremes if the metric's direction is unknown."""
@@ -104,7 +116,7 @@ class MetricSummary(Record):
         return list(dict.fromkeys(filter(None, extremes)))
 
     def format_omissions(self) -> str:
-        return format_omissions(self.outlier_sites, self.omitted_site_count)
+        return format_omissions(self.outlier_sites, self.omitted_site_count, self.limited_sites)
 
     def add_values(self, samples: Iterable[tuple[float, int]]) -> Self:
         """Return the summary with one more site for each value and example count."""
@@ -119,11 +131,13 @@ class MetricSummary(Record):
         return self.replace(mean=mean, example_count=total_count, site_count=site_count)
 
     def remove_site_fields(self) -> Self:
-        return self.replace(outlier_sites=(), mean_with_outliers=None, lowest=None, highest=None)
+        values = dict.fromkeys(("mean_with_outliers", "lowest", "highest", "samples"))
+        return self.replace(outlier_sites=(), limited_sites=(), **values)
 
     def remove_site_names(self) -> Self:
         return self.replace(
             outlier_sites=("",) * len(self.outlier_sites),
+            limited_sites=("",) * len(self.limited_sites),
             lowest=self.lowest and self.lowest.replace(site=""),
             highest=self.highest and self.highest.replace(site=""),
         )
@@ -157,12 +171,12 @@ def format_site_values(values: Iterable[SiteValue]) -> str:
     return " to ".join(f"{x.value:.4g} ({x.site})" if x.site else f"{x.value:.4g}" for x in values)
 
 
-def format_omissions(outlier_sites: Sequence[str], omitted_site_count: int) -> str:
-    """Describe the reports that a mean lacks by a rule, and not by the operator's choice."""
-    notes = []
-    if outlier_sites:
-        sites = format_names(outlier_sites) if all(outlier_sites) else len(outlier_sites)
-        notes.append(f"{sites} omitted for the scale")
+def format_omissions(
+    outlier_sites: Sequence[str], omitted_site_count: int, limited_sites: Sequence[str]
+) -> str:
+    """Describe the reports that a rule, and not the operator, omits from a mean or limits."""
+    groups = (outlier_sites, "omitted for the scale"), (limited_sites, "with a limited weight")
+    notes = [f"{format_names(x) if all(x) else len(x)} {text}" for x, text in groups if x]
     if omitted_site_count:
         notes.append(f"{omitted_site_count} omitted for the example count")
     return ", ".join(notes)

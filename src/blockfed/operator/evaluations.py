@@ -6,14 +6,15 @@ from dataclasses import dataclass
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import (
-    MIN_COVERAGE,
     NO_STOPPING,
     Direction,
     MetricSeries,
-    find_optimum,
+    Selection,
+    Selections,
     get_series,
     resolve_sign,
     select_comparable,
+    select_versions,
 )
 from blockfed.model.config import StoppingConfig
 from blockfed.model.evaluation import SiteValue, Summaries, format_omissions
@@ -30,15 +31,18 @@ class EvaluationRow:
     is_comparable: bool  # False: it has too few of the metric's sites or examples
     is_retained: bool
     is_best: bool  # `find_best_version` returns it
-    omitted_site_count: int = 0  # reports with an implausible example count
+    omitted_site_count: int = 0  # reports with an impossible example count
     outlier_sites: tuple[str, ...] = ()  # omitted, because their scores are impossible
     mean_with_outliers: float | None = None
     is_discarded: bool = False  # by a rollback
     worst_sites: tuple[SiteValue, ...] = ()  # both extremes if the direction is unknown
     has_other_sites: bool = False  # its mean exceeds the best version's only for that reason
+    limited_sites: tuple[str, ...] = ()  # whose weight is below their example count
 
     def format_marks(self) -> str:
-        omissions = format_omissions(self.outlier_sites, self.omitted_site_count)
+        omissions = format_omissions(
+            self.outlier_sites, self.omitted_site_count, self.limited_sites
+        )
         marks = {
             "best": self.is_best,
             "few sites": not self.is_comparable,
@@ -56,6 +60,7 @@ class EvaluationTable:
     retained_versions: frozenset[int]
     discarded_versions: frozenset[int] = frozenset()  # the latest does not descend from them
     stopping: StoppingConfig = NO_STOPPING
+    selections: Selections | None = None  # the leader's, which alone has each site's values
 
     @property
     def metric_names(self) -> list[str]:
@@ -72,10 +77,13 @@ class EvaluationTable:
         higher_numbers = set[int]()
         with contextlib.suppress(ConfigurationError):
             sign = resolve_sign(metric_name, direction, self.stopping)
-            if candidates := self._select_retained(comparable):
-                best_number = find_optimum(comparable, sign, candidates)
-                best_score = sign * series[best_number].mean
-                higher_numbers = {n for n, s in candidates.items() if sign * s.mean > best_score}
+            best_number = self._get_selection(metric_name, sign).number
+            best_score = sign * series[best_number].mean
+            higher_numbers = {
+                n
+                for n in self.retained_versions & comparable.keys()
+                if sign * series[n].mean > best_score
+            }
         return [
             EvaluationRow(
                 version_number=number,
@@ -92,30 +100,30 @@ class EvaluationTable:
 
     def find_best_version(self, metric_name: str, direction: Direction | None = None) -> int:
         """Return the lineage's best retained version. Warns if a deleted one is better."""
-        series = select_comparable(self._select_lineage(get_series(self.summaries, metric_name)))
+        series = get_series(self.summaries, metric_name)
         sign = resolve_sign(metric_name, direction, self.stopping)
-        if not (candidates := self._select_retained(series)):
-            raise ConfigurationError(
-                f"no retained version has an evaluation of {metric_name!r} by enough sites, "
-                "apart from any that a rollback discarded"
-            )
-        number, optimum = find_optimum(series, sign, candidates), find_optimum(series, sign)
+        selection = self._get_selection(metric_name, sign)
+        number, optimum = selection.number, selection.optimum
         if omissions := series[number].format_omissions():
             logger.warning("the %r of version %d has %s", metric_name, number, omissions)
-        max_count = max(summary.example_count for n, summary in series.items() if n <= number)
-        if not series[number].samples and series[number].example_count < MIN_COVERAGE * max_count:
-            logger.warning(
-                "the %r of version %d has %d examples, and an earlier version's has %d, so their "
-                "means may not be comparable; see `blockfed version compare --by-site`",
-                *(metric_name, number, series[number].example_count, max_count),
-            )
-        if optimum not in candidates and series[optimum].mean != series[number].mean:
+        if optimum not in series or (
+            optimum != number and series[optimum].mean != series[number].mean
+        ):
             message = "version %d has a better %r than version %d, but is no longer retained"
             logger.warning(message, optimum, metric_name, number)
         return number
 
-    def _select_retained(self, series: MetricSeries) -> MetricSeries:
-        return {n: summary for n, summary in series.items() if n in self.retained_versions}
+    def _get_selection(self, metric_name: str, sign: int) -> Selection:
+        if (selections := self.selections) is None:
+            series = self._select_lineage(get_series(self.summaries, metric_name))
+            summaries = {number: {metric_name: summary} for number, summary in series.items()}
+            selections = select_versions(summaries, self.retained_versions)
+        if metric_name not in selections:
+            raise ConfigurationError(
+                f"no retained version has an evaluation of {metric_name!r} by enough sites, "
+                "apart from any that a rollback discarded"
+            )
+        return selections[metric_name][sign]
 
     def _select_lineage(self, series: MetricSeries) -> MetricSeries:
         return {n: summary for n, summary in series.items() if n not in self.discarded_versions}

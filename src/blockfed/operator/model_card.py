@@ -135,7 +135,7 @@ class ModelCard:
         ]
         for name, summary in self.evaluation.items():
             if omissions := summary.format_omissions():
-                text = f"The figures of {name} lack reports: {omissions}."
+                text = f"The figures of {name} do not count every report in full: {omissions}."
                 parts.insert(parts.index("## Lineage"), _escape_text(text))
         if self.excluded_report_counts:
             counts = ", ".join(f"{n} of {name}" for name, n in self.excluded_report_counts.items())

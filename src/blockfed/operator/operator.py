@@ -51,10 +51,12 @@ from blockfed.protocol.control import (
     SettingsChange,
 )
 from blockfed.protocol.evaluation import (
+    GET_EVALUATION,
     GET_EVALUATION_OVERVIEW,
     REQUEST_EVALUATION,
     SET_EXCLUDED,
     EvaluationOrder,
+    EvaluationOverview,
     ExclusionChange,
 )
 from blockfed.protocol.membership import SiteRecord
@@ -76,6 +78,7 @@ from blockfed.storage.files import create_directory
 from blockfed.storage.records import write_record
 
 REPORT_TIMEOUT_SECONDS = 30
+OVERVIEW_POLL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -159,16 +162,30 @@ class Operator(OperatorSession):
         """Return the evaluations of the retained versions and of the `recent_count` latest."""
         status = self.get_status(timeout)
         end, retained = status.latest.number + 1, frozenset(status.retained_versions)
+        overview = EvaluationOverview()
+        if status.feature_level >= 4:
+            overview = self.run_coroutine(self._fetch_complete_overview(), timeout)
+        known = {} if overview.selections is None else overview.summaries
+        # A version may have been committed and evaluated since `status`.
+        selected = [x for by_sign in (overview.selections or {}).values() for x in by_sign.values()]
+        retained = retained.union(selection.number for selection in selected)
         numbers = sorted(retained.union(range(max(0, end - recent_count), end)))
-        known = {}
-        if status.feature_level >= 5:  # only these means have each site's value
-            known = self.call(GET_EVALUATION_OVERVIEW, Empty(), timeout).summaries
         summaries = {
             n: known[n] if n in known else self.get_evaluation(n, timeout) for n in numbers
         }
         evaluated_numbers = [number for number in numbers if summaries[number]]
         discarded = lineage.find_discarded_versions(self, status, evaluated_numbers, timeout)
-        return EvaluationTable(summaries, retained, discarded, status.settings.stopping)
+        stopping = status.settings.stopping
+        return EvaluationTable(summaries, retained, discarded, stopping, overview.selections)
+
+    async def _fetch_complete_overview(self) -> EvaluationOverview:
+        while True:
+            overview = await self._leader.call(GET_EVALUATION_OVERVIEW, Empty())
+            if overview.is_complete:
+                return overview
+            for number in overview.unread_numbers[:1]:  # its error names an unreadable ledger
+                await self._leader.call(GET_EVALUATION, VersionNumber(number=number))
+            await asyncio.sleep(OVERVIEW_POLL_SECONDS)
 
     def request_evaluation(self, number: int, timeout: float | None = None) -> None:
         """Ask every site to evaluate a retained version. `get_site_results` has the answers."""

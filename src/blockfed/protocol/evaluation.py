@@ -4,6 +4,7 @@ from typing import Annotated, Self
 
 from pydantic import Field, FiniteFloat, model_validator
 
+from blockfed.model.best_versions import Selections
 from blockfed.model.evaluation import (
     MAX_METRICS_PER_SITE,
     MetricSummary,
@@ -60,6 +61,9 @@ class ExclusionChange(Record):
 class EvaluationOverview(Record):
     summaries: dict[int, Summaries] = {}  # by version that is retained or recent
     revision: str = ""  # changes if the means of any other version may have changed
+    selections: Selections | None = None  # None from 0.4.0, and empty unless `is_complete`
+    is_complete: bool = True  # False: the leader has not yet read every ledger
+    unread_numbers: tuple[int, ...] = ()
 
 
 REPORT_EVALUATION = Call("/v1/evaluation/report", {Role.SITE}, EvaluationRequest, EvaluationReceipt)

@@ -9,6 +9,7 @@ from itertools import takewhile
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
+from blockfed.model.best_versions import Selections
 from blockfed.model.evaluation import Summaries, format_site_values
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.activity import DashboardView, SiteActivities, SiteFilter
@@ -52,6 +53,7 @@ class Overview:
         summaries: Sequence[VersionSummary],
         means: Mapping[int, Summaries] = {},
         old_means: Mapping[int, Summaries] = {},
+        selections: Selections | None = None,
     ) -> None:
         latest_number = status.latest.number
         rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
@@ -63,7 +65,7 @@ class Overview:
         state_counts = Counter(row.state for row in self._rows)
         update_counts = {summary.number: float(summary.update_count) for summary in rounds}
         rollbacks = RollbackIndex(last_number=latest_number, sources=activities.rollbacks)
-        results = build_results(status, status.rollbacks or rollbacks, means, old_means)
+        results = build_results(status, status.rollbacks or rollbacks, means, old_means, selections)
         curves, omitted_names = select_curves(build_curves(summaries, results))
         self._context = {
             "status": status,

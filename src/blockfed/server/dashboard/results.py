@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NamedTuple
 
+from blockfed.model.best_versions import Selections
 from blockfed.model.evaluation import Summaries
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.operator.evaluations import EvaluationRow, EvaluationTable
@@ -58,11 +59,12 @@ def build_results(
     rollbacks: RollbackIndex,
     means: Mapping[int, Summaries],
     old_means: Mapping[int, Summaries],
+    selections: Selections | None,
 ) -> dict[str, MetricResults]:
     """`means` has the versions that `version compare` lists, which alone decide their marks."""
     retained, stopping = frozenset(status.retained_versions), status.settings.stopping
     discarded = frozenset(filter(rollbacks.is_discarded, {*means, *old_means}))
-    compared = EvaluationTable(dict(means), retained, discarded, stopping)
+    compared = EvaluationTable(dict(means), retained, discarded, stopping, selections)
     sampled = EvaluationTable({**old_means, **means}, retained, discarded, stopping)
     results, compared_names = {}, set(compared.metric_names)
     for name in sampled.metric_names:

@@ -54,7 +54,13 @@ class DashboardService:
                 overview, numbers, partial(self._fetch_summaries, status.leader)
             )
             self._overview = await asyncio.to_thread(
-                Overview, status, activities, summaries, overview.summaries, old_means
+                Overview,
+                status,
+                activities,
+                summaries,
+                overview.summaries,
+                old_means,
+                overview.selections,
             )
             self._expires_at = get_monotonic_time() + CACHE_SECONDS_PER_SITE * len(activities.sites)
         return self._overview

@@ -75,7 +75,14 @@ async def get_overview(term: LeaderTerm, _peer: Peer, _request: Empty) -> Evalua
     store = term.state_store
     revision = store.evaluation_history.compute_revision(store.state)
     comparison = await store.compare_versions(COMMIT_READ_TIMEOUT_SECONDS)
-    return EvaluationOverview(summaries=comparison.summaries, revision=revision)
+    selections = store.evaluation_history.select_versions(comparison, store.state)
+    return EvaluationOverview(
+        summaries=comparison.summaries,
+        revision=revision,
+        selections=selections or {},
+        is_complete=selections is not None,
+        unread_numbers=tuple(sorted(comparison.unread_numbers)),
+    )
 
 
 async def request_evaluation(term: LeaderTerm, peer: Peer, order: EvaluationOrder) -> Empty:

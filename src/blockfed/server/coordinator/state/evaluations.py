@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple, TypeVar, cast
 
 from blockfed.aggregation.evaluation_means import (
     add_reports,
@@ -14,7 +14,13 @@ from blockfed.aggregation.evaluation_means import (
     remove_excluded_values,
     summarize_reports,
 )
-from blockfed.model.best_versions import Regression, compute_regressions, select_retained_versions
+from blockfed.model.best_versions import (
+    Regression,
+    Selections,
+    compute_regressions,
+    select_retained_versions,
+    select_versions,
+)
 from blockfed.model.evaluation import (
     MAX_REPORT_DELAY_ROUNDS,
     EvaluationReport,
@@ -38,6 +44,8 @@ from blockfed.server.coordinator.state.history import (
 from blockfed.server.coordinator.state.report_cache import PackedReport, ReportCache
 
 COMMIT_READ_TIMEOUT_SECONDS = 0.5  # the reads then continue in the background
+
+Value = TypeVar("Value")
 
 
 class _SummaryInputs(NamedTuple):
@@ -84,7 +92,9 @@ class EvaluationHistory:
         self._reports = ReportCache(history)
         self._results: dict[int, _Result] = {}  # by compared version
         self._rollbacks = RollbackIndex()
-        self._selection: tuple[object, set[int]] = None, set()  # the last inputs, and the result
+        self._last_calls: dict[
+            object, tuple[object, object]
+        ] = {}  # arguments and result, by function
 
     async def list_reports(
         self,
@@ -138,7 +148,7 @@ class EvaluationHistory:
         new_reports = latest.ledger.evaluations.list_new_reports(reports)
         revoked_sites = self._list_revoked_sites()
         result = await self._read_result(number, state, revoked_sites, latest, new_reports)
-        return {name: summary.replace(samples={}) for name, summary in result.summaries.items()}
+        return {name: summary.replace(samples=None) for name, summary in result.summaries.items()}
 
     def compute_revision(self, state: ClusterState) -> str:
         """Return a digest of all that can change the means of a version that is not compared."""
@@ -203,9 +213,15 @@ class EvaluationHistory:
         summaries = {number: result.summaries for number, result in self._results.items()}
         summaries = select_lineage(summaries, self._rollbacks)
         recent = {n: s for n, s in summaries.items() if n in latest.ledger.evaluations.summaries}
-        return compute_regressions(
-            {n: s for n, s in summaries.items() if _is_final(n, latest)}, recent
-        )
+        final = {n: s for n, s in summaries.items() if _is_final(n, latest)}
+        return self._call_cached(compute_regressions, final, recent)
+
+    def select_versions(self, comparison: Comparison, state: ClusterState) -> Selections | None:
+        """Return what `--best` selects, or None until `comparison` is complete."""
+        if comparison.unread_numbers or not (rollbacks := comparison.get_rollbacks(state)):
+            return None
+        summaries = select_lineage(comparison.summaries, rollbacks)
+        return self._call_cached(select_versions, summaries, set(state.retained_versions))
 
     def select_best_versions(
         self, comparison: Comparison, state: ClusterState, record: VersionRecord
@@ -229,10 +245,7 @@ class EvaluationHistory:
             variants.append(select_lineage(comparison.unfiltered_summaries, rollbacks))
         recent_numbers = _list_recent_numbers(state, record)
         arguments = retained_numbers, recent_numbers, number, max_count, state.settings.stopping
-        if self._selection[0] != (variants, arguments):  # each status request asks
-            selections = (select_retained_versions(variant, *arguments) for variant in variants)
-            self._selection = (variants, arguments), set().union(*selections)
-        return best_numbers | self._selection[1]
+        return best_numbers | self._call_cached(_select_for_variants, variants, *arguments)
 
     async def update_retention(
         self, state: ClusterState, record: VersionRecord, reports: Sequence[EvaluationReport]
@@ -260,6 +273,12 @@ class EvaluationHistory:
             best_versions=tuple(sorted(best_numbers)),
             rollbacks=rollbacks if state.feature_level >= 4 else None,
         )
+
+    def _call_cached(self, function: Callable[..., Value], *arguments: object) -> Value:
+        """Each status request repeats these calls, mostly with the same `arguments`."""
+        if function not in self._last_calls or self._last_calls[function][0] != arguments:
+            self._last_calls[function] = arguments, function(*arguments)
+        return cast(Value, self._last_calls[function][1])
 
     def _list_revoked_sites(self) -> frozenset[str]:
         names = (name for name, site in self._registry.items() if site.state is SiteState.REVOKED)
@@ -359,6 +378,10 @@ def select_lineage(
     summaries: Mapping[int, Summaries], rollbacks: RollbackIndex
 ) -> dict[int, Summaries]:
     return {n: value for n, value in summaries.items() if not rollbacks.is_discarded(n)}
+
+
+def _select_for_variants(variants: Sequence[Mapping[int, Summaries]], *arguments: Any) -> set[int]:
+    return set().union(*(select_retained_versions(variant, *arguments) for variant in variants))
 
 
 def _list_compared_numbers(state: ClusterState) -> set[int]:

@@ -1,4 +1,4 @@
-"""The evaluation reports of committed ledgers, as arrays of 12 bytes for each value."""
+"""The evaluation reports of committed ledgers, as arrays of 10 bytes for most values."""
 
 from array import array
 from collections import defaultdict
@@ -18,16 +18,19 @@ class PackedReport(NamedTuple):
     site: str
     version_number: int
     names: tuple[str, ...]
+    # Of the whole ledger, because many small arrays would fragment the heap.
     values: "array[float]"
     example_counts: "array[int]"
+    offset: int
 
     def unpack_report(self) -> EvaluationReport:
+        span = slice(self.offset, self.offset + len(self.names))
         return EvaluationReport.model_construct(
             site=self.site,
             version_number=self.version_number,
             example_count=0,
-            metrics=dict(zip(self.names, self.values, strict=True)),
-            example_counts=dict(zip(self.names, self.example_counts, strict=True)),
+            metrics=dict(zip(self.names, self.values[span], strict=True)),
+            example_counts=dict(zip(self.names, self.example_counts[span], strict=True)),
         )
 
 
@@ -69,13 +72,18 @@ def _build_index(evaluations: Evaluations) -> LedgerIndex:
     groups = defaultdict(list)
     for report in evaluations.reports:
         groups[report.version_number, report.site].append(report)
-    reports = defaultdict(list)
+    ordered = [report for group in groups.values() for report in group]
+    values = array("d", [value for report in ordered for value in report.metrics.values()])
+    counts = [report.get_example_count(name) for report in ordered for name in report.metrics]
+    max_count = max(counts, default=0)
+    packed_counts = array(
+        "H" if max_count < 1 << 16 else "I" if max_count < 1 << 32 else "q", counts
+    )
+    reports, offset = defaultdict(list), 0
     shared_names: dict[tuple[str, ...], tuple[str, ...]] = {}  # most sites have the same metrics
     for (number, site), group in groups.items():
         names = tuple(name for report in group for name in report.metrics)
-        values = array("d", [value for report in group for value in report.metrics.values()])
-        counts = [report.get_example_count(name) for report in group for name in report.metrics]
         names = shared_names.setdefault(names, names)
-        packed_counts = array("i" if max(counts) < 1 << 31 else "q", counts)
-        reports[number].append(PackedReport(site, number, names, values, packed_counts))
+        reports[number].append(PackedReport(site, number, names, values, packed_counts, offset))
+        offset += len(names)
     return LedgerIndex(dict(reports), frozenset(evaluations.summaries))

@@ -5,12 +5,12 @@ import contextlib
 import time
 
 from blockfed.model.best_versions import (
-    find_optimum,
     group_by_metric,
     resolve_sign,
     select_comparable,
 )
 from blockfed.model.manifest import FinishReason
+from blockfed.model.site_comparison import VersionComparer
 from blockfed.protocol.errors import RequestError
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.evaluations import (
@@ -66,7 +66,8 @@ async def _has_plateau(store: StateStore) -> bool:
     all_series = group_by_metric(select_lineage(comparison.summaries, rollbacks))
     if not (series := select_comparable(all_series.get(limits.metric, {}))):
         return False
-    first_number = find_optimum(series, resolve_sign(limits.metric, None, limits))
+    sign = resolve_sign(limits.metric, None, limits)
+    first_number = VersionComparer(all_series[limits.metric], sign).find_optimum(series)
     if not rollbacks.is_discarded(state.resumed_number):
         first_number = max(first_number, state.resumed_number)
     first, last = [

@@ -1,0 +1,96 @@
+"""Decides which of two versions is better. See journal/bug-absent-site-best-version.md."""
+
+import functools
+from collections.abc import Collection, Container, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.model.evaluation import MetricSummary
+
+MIN_COMMON_COVERAGE = 0.5  # of the smaller site count, for a comparison at the common sites
+
+
+class VersionComparer:
+    """Compares the versions of one metric's `series`, in which `sign * value` is better if larger.
+
+    An absent site shifts a mean. So a later version replaces the best only if it is better at the
+    sites that evaluated both, and also if each absent site that evaluated a later version counts
+    with the better of its previous and its next value. Without `samples`, the means decide.
+    """
+
+    def __init__(self, series: Mapping[int, MetricSummary], sign: int) -> None:
+        self._series, self._sign = series, sign
+        samples = {n: x.samples for n, x in sorted(series.items()) if x.samples}
+        self._rows = {number: row for row, number in enumerate(samples)}
+        self._gains: dict[tuple[int, int], float | None] = {}
+        columns, column_count = _list_columns(tuple(x.sites for x in samples.values()))
+        self._values = np.full((len(samples), column_count), np.nan)
+        self._weights = np.zeros_like(self._values)
+        for row, (_, values, weights, codes) in enumerate(samples.values()):
+            self._values[row, columns[row]] = np.frombuffer(values, codes[0])
+            self._weights[row, columns[row]] = np.frombuffer(weights, codes[1])
+        self._values *= sign / 4  # a weighted mean of differences then cannot overflow
+
+    def find_optimum(
+        self, numbers: Collection[int], candidates: Container[int] | None = None
+    ) -> int:
+        """Return the best of `numbers`, or if that is not among `candidates`, the best of those."""
+        best_number, *later_numbers = sorted(numbers)
+        for number in later_numbers:
+            if self._is_improvement(number, best_number):
+                best_number = number
+        if candidates is None or best_number in candidates:
+            return best_number
+        return self.find_optimum([n for n in numbers if n in candidates])
+
+    def compute_gain(self, new_number: int, old_number: int) -> float:
+        """Return by how much the first version is better, at the sites that evaluated both."""
+        if (gain := self._compute_common_gain(new_number, old_number)) is None:
+            return self._sign * (self._series[new_number].mean - self._series[old_number].mean)
+        return gain
+
+    def _is_improvement(self, number: int, best_number: int) -> bool:
+        if self.compute_gain(number, best_number) <= 0:
+            return False
+        if self._compute_common_gain(number, best_number) is None:
+            return True
+        (values, weights), new = self._filled_samples, self._rows[number]
+        return _compute_mean(values[new] - values[self._rows[best_number]], weights[new]) > 0
+
+    def _compute_common_gain(self, new_number: int, old_number: int) -> float | None:
+        """Return None if the means decide, because all or too few of the sites are common."""
+        key = new_number, old_number
+        if key not in self._gains and new_number in self._rows and old_number in self._rows:
+            new, old = self._rows[new_number], self._rows[old_number]
+            differences = self._values[new] - self._values[old]
+            common_count = len(differences) - np.count_nonzero(np.isnan(differences))
+            counts = [self._series[number].site_count for number in key]
+            self._gains[key] = None
+            if max(MIN_COMMON_COVERAGE * min(counts), 1) <= common_count < max(counts):
+                self._gains[key] = 4 * _compute_mean(differences, self._weights[new])
+        return self._gains.get(key)
+
+    @functools.cached_property
+    def _filled_samples(self) -> tuple[NDArray[Any], NDArray[Any]]:
+        """The values and the weights, with each absent site that has a next value."""
+        previous_values, next_values = self._values.copy(), self._values.copy()
+        weights, is_absent = self._weights.copy(), np.isnan(self._values)
+        for row in range(1, len(weights)):
+            np.copyto(previous_values[row], previous_values[row - 1], where=is_absent[row])
+            for array in (next_values, weights):
+                np.copyto(array[-row - 1], array[-row], where=is_absent[-row - 1])
+        return np.where(previous_values > next_values, previous_values, next_values), weights
+
+
+@functools.lru_cache(maxsize=2)  # the metrics of a version share their `sites`
+def _list_columns(site_lists: tuple[tuple[str, ...], ...]) -> tuple[list[NDArray[Any]], int]:
+    indexes = {site: index for index, site in enumerate(sorted(set().union(*site_lists)))}
+    return [np.array([indexes[site] for site in sites]) for sites in site_lists], len(indexes)
+
+
+def _compute_mean(values: NDArray[Any], weights: NDArray[Any]) -> float:
+    """Return the weighted mean of the `values` that are not NaN."""
+    weights = weights[is_present := ~np.isnan(values)]
+    return float((values[is_present] * (weights / weights.sum())).sum())
