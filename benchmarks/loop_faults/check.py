@@ -107,11 +107,17 @@ class BlockHistory:
             # A job that starts during a pending update may merge the version that it entered with.
             if (is_merge or event["base"] > base) and not self.is_kept(event):
                 is_expired = offer and self.is_expired(offer, event["base"])
-                factor, offer = 0 if is_expired else factor / 2, None
+                is_dropped = is_expired and not self.is_newest(first["base"], offer)
+                factor, offer = 0 if is_dropped else factor / 2, None
             base, offer = event["base"], event if is_offer else offer
             if is_offer and self.run.commits.get(event["id"]) == number:
                 return factor
         return math.nan
+
+    def is_newest(self, step_base, offer):
+        """`join_federation` carries the steps of an expired hold's last round."""
+        start = [x for x in self.events if x["type"] == "start" and x["time"] < offer["time"]][-1]
+        return start["loop"] == "rounds" and step_base >= offer["base"]
 
     def is_saved(self, step, event):
         return event["type"] == "exit" and step in event["in_file"].get(self.modality, ())
@@ -181,8 +187,7 @@ class BlockHistory:
                 break
             if other["type"] == "exception" and other["base"] == event["base"]:
                 return "an exception before the next snapshot or merge"
-        rollbacks = (x for x in self.run.faults if x["kind"] == "rollback")
-        if any(x["number"] > last["base"] and x["time"] <= following["time"] for x in rollbacks):
+        if self.has_later_rollback(last, following):
             return "a rollback"
         if self.run.count_rounds(last["base"], following["base"]) > MAX_STALENESS + 1:
             return "too many versions behind"
@@ -194,10 +199,19 @@ class BlockHistory:
         is_pending = previous and previous[-1]["base"] == last["base"]
         if is_pending and previous[-1]["id"] not in self.run.commits:
             return self.explain_refusal(previous[-1], following, times)
-        may_join = is_pending or (previous and any(self.is_saved(step, x) for x in between))
-        if not offers and may_join and self.has_joined_offer(sighting, previous[-1]):
+        if not offers and is_pending and self.has_joined_offer(sighting, previous[-1]):
             offers = previous[-1:]
-        return self.explain_hold(offers[-1], following) if offers else None
+        return self.explain_hold(event, offers[-1], following) if offers else None
+
+    def has_later_rollback(self, last, following):
+        """The next base follows it, or it overlaps the fetch that ends with the round's status."""
+        fetches = (x for x in self.events if x["type"] in ("start", "update"))
+        fetch_time = max(x["time"] for x in fetches if x["time"] <= last["time"])
+        return self.run.has_rollback(last["base"], following["base"]) or any(
+            x["number"] > last["base"] and x["time"] <= following["time"]
+            for x in self.run.faults
+            if x["kind"] == "rollback" and fetch_time <= x["end_time"]
+        )
 
     def has_counted(self, update):
         number = self.run.commits.get(update["id"])
@@ -279,9 +293,13 @@ class BlockHistory:
         name, versions = f"{self.modality}.weight", self.run.versions
         return np.array_equal(versions[first][name], versions[last][name])
 
-    def explain_hold(self, offer, following):
+    def explain_hold(self, event, offer, following):
         if not self.is_unchanged(offer["base"], following["base"]):
             return "held, and changed by other sites"
+        starts = (x for x in self.events if x["type"] == "start")
+        is_one_job = not any(event["time"] < x["time"] < following["time"] for x in starts)
+        if is_one_job and self.is_newest(event["base"], offer):
+            return None
         is_expired = self.is_expired(offer, following["base"])
         return "held for over max_staleness rounds" if is_expired else None
 

@@ -91,16 +91,16 @@ def test_centering_in_16_bits_is_not_stale(tmp_path):
     assert run_two_rounds(tmp_path, model, train_model, dtype=torch.bfloat16)
 
 
-def test_newest_steps_of_a_held_block_outlast_its_oldest(federation):  # noqa: F811
+def test_held_steps_within_max_staleness_outlast_the_oldest(federation):  # noqa: F811
     directory = federation.enroll_site()
-    for index in range(3):  # step 0 then exceeds `max_staleness`, and step 2 is one round old
+    for index in range(3):  # step 0 then exceeds `max_staleness`, and step 1 does not
         run_round(directory, [index])
         federation.commit_updates()
 
     with contextlib.closing(join_federation(model := StepModel(), directory)) as loop:
         next(loop).resume_progress()
 
-        assert model.rare[2] != 0
+        assert model.rare[1] != 0
 
 
 def test_sigterm_in_a_validation_that_swaps_weights_keeps_the_steps(federation):  # noqa: F811

@@ -1,6 +1,7 @@
 """Held progress in a saved file expires as it would in a running job."""
 
 import contextlib
+import shutil
 import signal
 
 import pytest
@@ -12,6 +13,7 @@ from torch.distributed.tensor import Shard
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.torch import join_federation
 from blockfed.torch.loops.progress import ProgressStore
+from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.tensors.arrays import get_local_values
 from blockfed.torch.termination import EXIT_STATUS
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
@@ -111,7 +113,7 @@ def read_record(site_directory):
     ("train", "expected_value"),
     [
         (skip_round, 0),
-        (train_round, 0),
+        (train_round, 0.5),
         (train_against_held_element, 0),
         (train_and_reset_held_element, 0),
         (train_by_hand, 0.5),
@@ -126,6 +128,20 @@ def test_held_progress_expires_after_sigterm(
     assert run_job(site_directory).rare[:2].tolist() == [0, expected_value]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the round has undone held progress")
+@pytest.mark.parametrize(
+    ("train", "expected_value"),
+    [(train_against_held_element, -0.5), (train_and_reset_held_element, 0)],
+)
+def test_only_a_step_to_the_base_value_is_carried_after_sigterm(
+    federation, site_directory, run_terminated_round, train, expected_value
+):
+    run_terminated_round(train)
+    expire_progress(federation)
+
+    assert run_job(site_directory).rare[:2].tolist() == [expected_value, 0.5]
+
+
 def test_expired_block_without_later_training_is_not_carried(
     federation, site_directory, run_terminated_round
 ):
@@ -137,23 +153,51 @@ def test_expired_block_without_later_training_is_not_carried(
 
 
 @pytest.mark.parametrize(
-    ("is_expired", "expected_values"), [(False, [0.5, 0.5, 0.5]), (True, [0, 0, 0])]
+    ("is_expired", "expected_values"), [(False, [0.5, 0.5, 0.5]), (True, [0, 0.25, 0.25])]
 )
-def test_steps_of_terminated_jobs_count_or_expire_with_the_held_progress(
+def test_terminated_jobs_of_one_round_keep_their_steps_apart_from_held_progress(
     federation, site_directory, run_terminated_round, is_expired, expected_values
 ):
     for index, train in enumerate([train_round, train_round, skip_round], 1):
         run_terminated_round(train, index)
-    record = read_record(site_directory)
     if is_expired:
         expire_progress(federation)
-    run_round(site_directory)
+    with enter_round(StepModel(), site_directory) as training_round:
+        training_round.submit({"rare": 1000})
+    federation.submit_rare_update()
+    ledger = federation.operator.get_record(federation.commit_updates(2)).ledger
+
+    (update,) = (x for x in ledger.updates if x.site == site_directory.name)
+    assert update.trained_counts["rare"] == (110 if is_expired else 111)
+    assert federation.fetch_values("rare", 3) == pytest.approx(
+        [x * 2 * 1000 / 1001 for x in expected_values]
+    )
+
+
+@pytest.mark.parametrize("is_one_job", [False, True])
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16], ids=str)
+def test_newest_steps_of_a_held_block_outlast_its_oldest(federation, is_one_job, dtype):
+    model, directory, loop = StepModel().to(dtype), federation.enroll_site(), None
+    for index in range(4):  # step 0 then exceeds `max_staleness`, and step 2 is one round old
+        loop = loop or join_federation(model, directory, timeout=TIMEOUT)
+        train_round(model, training_round := next(loop), index)
+        training_round.submit(COUNTS)
+        if index == 3:
+            federation.submit_rare_update()
+        if index == 3 or not is_one_job:
+            loop = loop.close()
+        federation.commit_updates(1 + (index == 3))
+
+    assert federation.fetch_values("rare", 4) == [0, 0, 0.25, 0.5]
+
+
+def test_newest_steps_that_have_counted_are_not_carried(federation, site_directory):
+    run_round(site_directory, [1])
     federation.submit_rare_update()
     federation.commit_updates(2)
+    expire_progress(federation)
 
-    assert record.kept_examples["rare"] == {"rare": 111}
-    assert not record.trained_examples["rare"]
-    assert federation.fetch_values("rare", 3) == expected_values
+    assert run_job(site_directory).rare[:2].tolist() == [0.5, 0.5]
 
 
 def test_held_progress_of_a_changed_block_is_dropped_after_sigterm(
@@ -164,12 +208,37 @@ def test_held_progress_of_a_changed_block_is_dropped_after_sigterm(
         federation.submit_rare_update()
     federation.commit_updates(2)
 
-    assert not run_job(site_directory).rare[:2].any()
+    assert run_job(site_directory).rare[:2].tolist() == [0, 0.5]
 
 
-@pytest.mark.parametrize("is_expired", [False, True])
+@pytest.mark.parametrize("cause", ["restore", "kill"])
+def test_newest_steps_of_an_outdated_file_do_not_count_again(
+    federation, site_directory, run_terminated_round, tmp_path, monkeypatch, cause
+):
+    run_terminated_round(train_round)
+    if cause == "restore":
+        shutil.copytree(site_directory, tmp_path / "backup")
+    with monkeypatch.context() as patch:
+        if cause == "kill":  # directly after the write to the outbox
+            patch.setattr(ProgressStore, "delete_progress", lambda *_: None)
+            patch.setattr(SiteProgress, "save_at_exit", lambda _: None)
+        run_round(site_directory)
+    federation.submit_rare_update()
+    federation.commit_updates(2)
+
+    model = run_job(tmp_path / "backup" if cause == "restore" else site_directory)
+    assert model.rare[:2].tolist() == [0.5, 0.5]
+
+
+NO_START = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the snapshot replaced it")
+
+
+@pytest.mark.parametrize(
+    ("is_expired", "expected_values"),
+    [(False, [1, 1]), (True, [0, 0]), pytest.param(True, [0, 0.5], marks=NO_START)],
+)
 def test_held_progress_expires_after_an_unsent_continuous_update(
-    federation, site_directory, is_expired
+    federation, site_directory, is_expired, expected_values
 ):
     policy = (policy_path := site_directory / "policy.toml").read_text()
     policy_path.write_text('allowed_metrics = ["loss"]\n')
@@ -180,7 +249,7 @@ def test_held_progress_expires_after_an_unsent_continuous_update(
     if is_expired:
         expire_progress(federation)
 
-    assert run_job(site_directory).rare[:2].tolist() == ([0, 0] if is_expired else [1, 1])
+    assert run_job(site_directory).rare[:2].tolist() == expected_values
 
 
 def terminate_sharded_round(rank, directory, site_directory, shard_axis):

@@ -23,8 +23,9 @@ from blockfed.site.updates.counts import list_explicit_blocks, validate_step_cou
 from blockfed.torch.loops.examples import StepExamples, convert_step_examples
 from blockfed.torch.loops.failed_runs import end_failed_run
 from blockfed.torch.loops.held_restore import HeldRestore
+from blockfed.torch.loops.newest_steps import find_newest_steps
 from blockfed.torch.loops.outbox_write import OutboxWrite
-from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks, log_drop
+from blockfed.torch.loops.progress import NewestSteps, SavedProgress, add_omitted_blocks, log_drop
 from blockfed.torch.loops.rendezvous import run_single_rank, wait_for_ranks
 from blockfed.torch.loops.requested_versions import RequestCallback, RequestRunner
 from blockfed.torch.loops.round_runner import RoundRunner
@@ -438,8 +439,9 @@ class TrainingRound:
             self._has_offered_training = self._has_completed_submit = True
             return
         omitted, submission = progress.build_omitted_progress(update.parameter_blocks), None
+        newest = find_newest_steps(progress, self.declared_counts, step_count)
         with log_refusal(self.base_version) as refusal:
-            submission = self._write_update(update, omitted)
+            submission = self._write_update(update, omitted, newest)
             submission.wait_until_accepted(session.timeout)
             upload_seconds = time.monotonic() - started_at
             self._timer.record_upload(upload_seconds, self._info, submission.size_ratios)
@@ -447,7 +449,7 @@ class TrainingRound:
             return
         if refusal.is_study_finished:  # a resumed study takes the training
             record = self._describe_training(update.parameter_blocks, update.step_count)
-            unsent = self._read_module(record.record_study_end(progress.base), is_copied=True)
+            unsent = self._read_module(record.record_study_end(progress.base), True, newest)
             progress.saved = add_omitted_blocks(unsent, omitted, session.binding.schema)
             self._has_completed_submit, session.pending_submissions = True, []
         elif submission:  # otherwise it was never sent, and the earlier progress remains valid
@@ -455,7 +457,9 @@ class TrainingRound:
             self._has_upload, progress.saved, session.pending_submissions = False, omitted, []
         self._has_offered_training = True
 
-    def _write_update(self, update: Update, omitted: SavedProgress | None) -> Submission:
+    def _write_update(
+        self, update: Update, omitted: SavedProgress | None, newest: NewestSteps | None
+    ) -> Submission:
         """Return once the update is in the outbox, and the loop has a copy of its values."""
         progress, session = self._runner.progress, self._runner.progress.session
         arrays = TrainedArrays(session.binding, self.declared_counts, progress.base.tensors)
@@ -468,7 +472,7 @@ class TrainingRound:
                 self._has_offered_training = self._has_upload = True
                 self._held.close()
                 record = record.replace(update_id=submission.update_id)
-                offered = self._read_module(record, is_copied=True)
+                offered = self._read_module(record, is_copied=True, newest=newest)
                 progress.saved = add_omitted_blocks(offered, omitted, session.binding.schema)
                 session.pending_submissions = [submission]
         try:
@@ -483,13 +487,15 @@ class TrainingRound:
         examples = progress.limiter.examples.list_block_counts()
         return progress.record.record_unsent_training(blocks, examples, total_step_count)
 
-    def _read_module(self, record: ProgressRecord, is_copied: bool = False) -> SavedProgress | None:
+    def _read_module(
+        self, record: ProgressRecord, is_copied: bool = False, newest: NewestSteps | None = None
+    ) -> SavedProgress | None:
         """`is_copied` is for values that must outlast the program's next edit, or the next load."""
         progress = self._runner.progress
         values = select_tensors(progress.session.binding, record.blocks, TensorKind.PARAMETER)
         if is_copied:
             values = copy_to_file(values, progress.session.client.directory)
-        return progress.build_progress(record, values)
+        return progress.build_progress(record, values, newest)
 
     def _has_unsaved_training(self) -> bool:
         if self._runner.progress.session.privacy:
@@ -544,7 +550,9 @@ class TrainingRound:
             list_explicit_blocks(schema, limiter.example_counts) | record.blocks,
         )
         record = self._describe_training(blocks, record.total_step_count + self._steps.step_count)
-        if (unsent := self._read_module(record, is_copied)) and unsent.has_nan_values:
+        counts = {block: counts[block] for block in blocks}
+        newest = find_newest_steps(progress, counts, self._steps.step_count)
+        if (unsent := self._read_module(record, is_copied, newest)) and unsent.has_nan_values:
             logger.warning("the round's training is dropped: it has NaN values")
             return
         progress.saved = add_omitted_blocks(unsent, progress.build_omitted_progress(blocks), schema)

@@ -15,6 +15,7 @@ from safetensors.torch import load_file
 from torch import Tensor
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.record import Record
 from blockfed.model.schema import Schema, TensorHeader, TensorKind, format_names
 from blockfed.storage.files import sync_directory
 from blockfed.storage.model_file import ModelFile, write_safetensors
@@ -25,15 +26,43 @@ from blockfed.torch.tensors.arrays import convert_to_array, get_dtype_name
 PROGRESS_FILE_NAME = "progress.safetensors"
 RECORD_KEY = "blockfed.progress"
 BLOCKS_KEY = "blockfed.kept_blocks"
-PREFIXES = ("module/", "snapshot/")
+NEWEST_KEY = "blockfed.newest_steps"  # releases up to 0.4.0 ignore it, and the last prefix
+PREFIXES = ("module/", "snapshot/", "start/")
 
 logger = logging.getLogger(__name__)
+
+
+class NewestCounts(Record):
+    examples: dict[str, dict[str, int]] = {}  # by block and key
+    step_count: int = 0
+
+
+class NewestSteps(NamedTuple):
+    """The last round's training of some kept blocks."""
+
+    counts: NewestCounts
+    starts: dict[str, Tensor]  # their parameters before that round
 
 
 class SavedProgress(NamedTuple):
     record: ProgressRecord
     values: dict[str, Tensor]  # the module's, of the kept and the trained blocks
     snapshot: dict[str, Tensor]  # the parameters of the trained blocks
+    newest: NewestSteps | None = None
+
+    def carry_newest_steps(self, blocks: Collection[str]) -> "SavedProgress":
+        """Describe those steps of `blocks` as training after a snapshot."""
+        if not self.newest:
+            return self
+        record, (counts, starts) = self.record, self.newest
+        examples = {k: x for k, x in counts.examples.items() if k in blocks}
+        record = record.replace(
+            kept_blocks={k: x for k, x in record.kept_blocks.items() if k not in examples},
+            trained_blocks=record.trained_blocks.union(examples),
+            trained_examples=record.trained_examples | examples,
+            step_count=max(record.step_count, counts.step_count * bool(examples)),
+        )
+        return self._replace(record=record, snapshot=starts | self.snapshot)
 
     @property
     def has_nan_values(self) -> bool:
@@ -53,13 +82,17 @@ class ProgressStore:
         self.path = self._default_path = site_directory / PROGRESS_FILE_NAME
         self._file: BinaryIO | None = None
         self._record: ProgressRecord | None = None  # of `_file`
+        self._has_newest = False  # likewise
         self._process_id = os.getpid()
         self.is_claim_due = False  # the file was read, but another job may still claim it
 
     @property
     def has_trained_blocks(self) -> bool:
         """Unlike a kept block, such a block would be resumed even after it has counted."""
-        return bool(self._record and self._record.trained_blocks)
+        record = self._record
+        return bool(
+            record and (record.trained_blocks or (self._has_newest and not record.update_id))
+        )
 
     @contextlib.contextmanager
     def track_job(self) -> Iterator[None]:
@@ -85,7 +118,7 @@ class ProgressStore:
                 if not is_claimed or self.claim_progress():
                     progress = _read_file(path)
                     if self._is_current():
-                        self._record = progress.record
+                        self._record, self._has_newest = progress.record, bool(progress.newest)
                         return progress
             except FileNotFoundError:
                 pass
@@ -147,10 +180,12 @@ class ProgressStore:
             stack.pop_all()
         self.release_progress()
         self.path, self._file, self._record = path, file, progress.record
+        self._has_newest = bool(progress.newest)
         sync_directory(directory)
 
     def _write_file(self, path: Path, progress: SavedProgress) -> None:
-        record, *groups = progress
+        record, values, snapshot, newest = progress
+        groups = values, snapshot, newest.starts if newest else {}
         tensors = {
             prefix + name: value
             for prefix, group in zip(PREFIXES, groups, strict=True)
@@ -158,6 +193,8 @@ class ProgressStore:
         }
         blocks = {name: dict(block) for name, block in record.kept_blocks.items()}
         metadata = {RECORD_KEY: record.model_dump_json(), BLOCKS_KEY: json.dumps(blocks)}
+        if newest:
+            metadata[NEWEST_KEY] = newest.counts.model_dump_json()
         write_tensors(path, tensors, metadata | self._build_metadata())
 
     def _select_path(self) -> Path:
@@ -187,9 +224,15 @@ def attach_values(
     schema: Schema,
     values: Mapping[str, Tensor],
     read_snapshot: Callable[[str], Tensor],
+    newest: NewestSteps | None = None,
 ) -> SavedProgress | None:
     """Return `record` with those of `values` that belong to its blocks, if it has any."""
-    progress, blocks = SavedProgress(record, {}, {}), record.blocks
+    if newest:
+        examples = {k: x for k, x in newest.counts.examples.items() if k in record.kept_blocks}
+        names = (k for k, x in schema.tensors.items() if x.block in examples and k in newest.starts)
+        starts = {name: newest.starts[name] for name in names}
+        newest = NewestSteps(newest.counts.replace(examples=examples), starts) if starts else None
+    progress, blocks = SavedProgress(record, {}, {}, newest), record.blocks
     for name, tensor in schema.tensors.items():
         if tensor.block in blocks and name in values:
             progress.values[name] = values[name]
@@ -206,7 +249,7 @@ def add_omitted_blocks(
         return omitted
     if not omitted:
         return progress
-    record, values, snapshot = progress
+    record, values, snapshot, newest = progress
     blocks = omitted.record.blocks
     log_drop(blocks & record.blocks, "the job has trained them from the version again")
     addition = omitted.record.select_blocks(blocks - record.blocks)
@@ -216,7 +259,7 @@ def add_omitted_blocks(
         kept_examples=record.kept_examples | addition.kept_examples,
     )
     added = {k: x for k, x in omitted.values.items() if schema.tensors[k].block in addition.blocks}
-    return SavedProgress(record, values | added, snapshot)
+    return SavedProgress(record, values | added, snapshot, newest)
 
 
 def log_drop(blocks: Collection[str], reason: str) -> None:
@@ -240,7 +283,9 @@ def _read_file(path: Path) -> SavedProgress:
     blocks = json.loads(metadata.get(BLOCKS_KEY, "{}")).items()
     kept_blocks = {name: KeptBlock.decode_tolerantly(json.dumps(x)) for name, x in blocks}
     record, tensors = record.replace(kept_blocks=record.kept_blocks | kept_blocks), load_file(path)
-    return SavedProgress(record, *(_select_group(tensors, key) for key in PREFIXES))
+    values, snapshot, starts = (_select_group(tensors, key) for key in PREFIXES)
+    counts = NewestCounts.decode_tolerantly(metadata.get(NEWEST_KEY, "{}"))
+    return SavedProgress(record, values, snapshot, NewestSteps(counts, starts) if starts else None)
 
 
 def _select_group(tensors: Mapping[str, Tensor], prefix: str) -> dict[str, Tensor]:

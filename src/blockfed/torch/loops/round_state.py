@@ -130,6 +130,7 @@ class MergePlan(NamedTuple):
     is_pending: bool  # the values stay as they are, and a later merge moves them
     drop_reason: str | None  # of all the training that continued from the record's base
     block_drop_reasons: dict[str, str]
+    ended_holds: frozenset[str] = frozenset()  # dropped blocks whose last steps cannot have counted
 
     @property
     def carry_factor(self) -> float:
@@ -191,21 +192,25 @@ def plan_merge(
     trained_blocks = frozenset() if drop_reason else source.trained_blocks
     if drop_reason:
         reasons |= dict.fromkeys(source.trained_blocks.difference(kept_blocks), drop_reason)
-    kept_blocks = {}
+    kept_blocks, ended_holds = {}, set()
     for name, block in source.kept_blocks.items():
         if drop_reason and not block.is_omitted:
             reasons[name] = drop_reason
         elif _has_changed(name, block, version):
             if outcome or block.is_omitted or not record.update_id:  # else it has probably counted
                 reasons[name] = "it was held, and these blocks have changed since"
+            if not record.update_id:
+                ended_holds.add(name)
         elif expiry_reason := _find_expiry(block, version, status):
             reasons[name] = expiry_reason
+            ended_holds.add(name)
         else:
             kept_blocks[name] = block
     for name in trained_blocks.difference(source.kept_examples):  # all of its training is carried
         reasons.pop(name, None)
     source = source.replace(update_id=None, kept_blocks=kept_blocks, trained_blocks=trained_blocks)
-    return MergePlan(source.select_blocks(source.blocks), version.id, False, drop_reason, reasons)
+    source = source.select_blocks(source.blocks)
+    return MergePlan(source, version.id, False, drop_reason, reasons, frozenset(ended_holds))
 
 
 def _find_drop_reason(

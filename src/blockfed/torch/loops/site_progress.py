@@ -12,7 +12,7 @@ from blockfed.site.privacy.egress_log import find_records
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.site.submission.refused_updates import list_refused_updates
 from blockfed.torch.loops.limits import TrainingLimiter
-from blockfed.torch.loops.progress import SavedProgress, attach_values, log_drop
+from blockfed.torch.loops.progress import NewestSteps, SavedProgress, attach_values, log_drop
 from blockfed.torch.loops.round_state import Action, FinalOutcome, ProgressRecord, plan_merge
 from blockfed.torch.loops.session import SiteSession, log_save_errors, wait_for_outcome
 from blockfed.torch.module.binding import select_tensors
@@ -62,12 +62,16 @@ class SiteProgress:
                 record.trained_blocks,
                 record.replace(trained_blocks=frozenset()),
             )
+            self.saved = self.saved and self.saved._replace(newest=None)
         outcome, blocks = self._outcomes.get(record.update_id), self._list_usable_blocks()
         is_pending = bool(session.pending_submissions)
         self._plan = plan = plan_merge(record, outcome, self.base, status, blocks, is_pending)
         log_drop(foreign_blocks - plan.source.blocks, FOREIGN_UPDATE_REASON)
         for reason in sorted(set(plan.block_drop_reasons.values())):
             log_drop([k for k, text in plan.block_drop_reasons.items() if text == reason], reason)
+        if self.saved and plan.ended_holds:
+            self.saved = self.saved._replace(record=record).carry_newest_steps(plan.ended_holds)
+            self._plan = plan = plan_merge(self.saved.record, outcome, self.base, status, blocks)
         self.limiter.start_round()
         self.limiter.max_epochs = status.max_local_epochs
         examples.restore_counts(plan.source)
@@ -85,14 +89,14 @@ class SiteProgress:
         self._plan = self._plan._replace(source=source)
         self.record = self._plan.build_record(examples.counts)
         if saved := self.saved:
-            schema = self.session.binding.schema
-            self.saved = attach_values(source, schema, saved.values, saved.snapshot.__getitem__)
+            schema, read_snapshot = self.session.binding.schema, saved.snapshot.__getitem__
+            self.saved = attach_values(source, schema, saved.values, read_snapshot, saved.newest)
 
     def compute_values(self, blocks: set[str]) -> dict[str, Tensor]:
         """Return the tensors of `blocks` that replace those of `base` in the module."""
         if not self.saved:
             return {}
-        plan, binding, (_, values, snapshot) = self._plan, self.session.binding, self.saved
+        plan, binding, (_, values, snapshot, _) = self._plan, self.session.binding, self.saved
         kept_names = binding.get_tensors(blocks & plan.list_blocks(Action.KEEP))
         results = {name: values[name] for name in kept_names if name in values}
         carried_blocks = blocks & plan.list_blocks(Action.CARRY)
@@ -108,10 +112,13 @@ class SiteProgress:
         return self.build_progress(record, self.compute_values(blocks))
 
     def build_progress(
-        self, record: ProgressRecord, values: Mapping[str, Tensor]
+        self,
+        record: ProgressRecord,
+        values: Mapping[str, Tensor],
+        newest: NewestSteps | None = None,
     ) -> SavedProgress | None:
         """The snapshot of the record's trained blocks is the base."""
-        return attach_values(record, self.session.binding.schema, values, self.read_base)
+        return attach_values(record, self.session.binding.schema, values, self.read_base, newest)
 
     def read_base(self, name: str) -> Tensor:
         return convert_to_tensor(self.base.tensors[name])
@@ -180,9 +187,12 @@ class SiteProgress:
         # A snapshot that is the base itself lacks the module's rounding.
         snapshot = {name: x.to(values[name].dtype) for name, x in saved.snapshot.items()}
         parameters = select_tensors(self.session.binding, record.blocks, TensorKind.PARAMETER)
-        for tensors in (values, snapshot):
+        starts = dict(saved.newest.starts) if saved.newest else {}
+        for tensors in (values, snapshot, starts):
             for name in parameters.keys() & tensors.keys():
                 if tensors[name].itemsize < 4 and tensors[name].dtype != parameters[name].dtype:
                     start = self.read_base(name)
                     tensors[name] = add_change(start, tensors[name], start, 1)
-        return SavedProgress(record, values, snapshot)
+        return SavedProgress(
+            record, values, snapshot, saved.newest and saved.newest._replace(starts=starts)
+        )
