@@ -122,3 +122,8 @@ The [rule for a new modality](bug-steps-after-new-modality.md) removes that loss
   It also reported a step that a site took on an old base after the command had returned, as a run by another model with seed 9201 showed.
 
 [The runs](round-engine.md#checks) had no violation. The one without a limit was checked before the second change.
+
+## Stricter excuses
+
+The exemption for saved steps that join a hold is removed, since [those steps are now carried](bug-expiry-of-newest-steps.md). An expired hold's last round must count at half in a running `join_federation` job,
+where it formerly had to be absent. A rollback excuses a step only if the next update's base follows it, or if it ended after the start of the fetch that preceded the drop.

@@ -1,0 +1,29 @@
+# A held block's newest steps expired with its oldest
+
+**Found by** a review of the changed tests, by a model. After `max_staleness` held rounds, `join_federation` dropped the last round's steps too. So it did with an interrupted round's steps,
+which no update had offered, once other sites had changed the block. The loop checker excused the second case.
+
+**Cause.** A held block [was kept and dropped whole](held-blocks.md), because the difference of two states subtracts held progress after a reset.
+
+**Fix.** The progress keeps each held block's values from the round's start. When the hold ends, that round's change is carried at half, like the steps after a continuous loop's snapshot,
+with its own examples. That needs proof that it never counted: the block is unchanged, or no update has offered it. A block is left out if the round did not train it on data, or undid over a tenth of
+a tensor's held progress. Releases up to 0.4.0 ignore the new tensors and metadata, and drop the block.
+
+**Is that change useful?** `alternatives/expired_progress.py` holds a small network for four rounds, with 1,000 synthetic examples and 20 seeds. The table has the held-out loss after one more round,
+from the carried start minus that from the version.
+
+| Steps before the version | Steps in a round | Difference | Seeds that were worse |
+|---|---|---|---|
+| 0 | 30 | -0.051 | 0 |
+| 0 | 300 | -0.016 | 0 |
+| 2,000 | 30 | +0.000 | 11 |
+| 2,000 | 300 | +0.007 | 20 |
+
+It helps a block that still learns, and slightly harms one that the site overtrains.
+
+**Still open.** The rounds between the oldest and the newest expire too, although they are within `max_staleness`. Keeping them needs a copy for each round, 12 by default, and was not built.
+A continuous loop carries only the steps after its snapshot, and its exit does not keep an earlier job's start.
+
+**Cost.** In a round that continues a hold, a second selection of blocks and one pass over the held tensors. The progress file has those tensors twice.
+
+**Tests.** `tests/torch_adapter/test_progress_expiry.py` again expects the values from before commit 6664811b. Three of those cases are strict expected failures.
