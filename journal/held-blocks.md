@@ -19,7 +19,7 @@ value, such as minus half of the held progress.
 
 ## Decisions
 
-- **A held block expires whole.** Separating a round's own steps from the held ones needs a subtraction, which is wrong after any
+- **A held block expires whole,** [except now for its last round](bug-expiry-of-newest-steps.md). Separating a round's own steps from the held ones needs a subtraction, which is wrong after any
   reset. For the same reason, `unsubmitted.safetensors` has the version's values for a block that took its progress. The cost is one
   round's recomputable steps of that block. The file format is unchanged: such a block is only in `kept_blocks`.
 - **One write remains that values trigger:** if every parameter has its bits from before the first write, no tensor can hold
