@@ -35,10 +35,10 @@ def run_term(monkeypatch):
     async def save_records(records):
         values.update({key: record.encode() for key, record in records.items()})
 
-    def run_term(workers, refused_workers=(), is_restored=False, seconds=10):
+    def run_term(workers, refused_workers=(), is_restored=False, seconds=10, revoked_ids=()):
         state = SimpleNamespace(
             feature_level=OLD_LEVEL,
-            revoked_credentials=(),
+            revoked_credentials=revoked_ids,
             may_be_restored=is_restored,
             is_paused=is_restored,
         )
@@ -71,6 +71,7 @@ def run_term(monkeypatch):
         return state.feature_level > OLD_LEVEL
 
     monkeypatch.setattr(feature_level, "get_replica_statuses", get_statuses)
+    run_term.values = values
     return run_term
 
 
@@ -78,6 +79,25 @@ def test_old_worker_that_no_placement_has_holds_the_level_until_it_is_upgraded(r
     assert not run_term([build_worker("a"), build_worker("b", OLD_LEVEL)])
     assert not run_term([build_worker("a")])
     assert run_term([build_worker("a"), build_worker("b")])
+
+
+@pytest.mark.parametrize(
+    ("reissued_ids", "revoked_ids", "is_raised"),
+    [
+        ([], ["b"], True),
+        (["b"], ["b"], False),
+        (["b", "b.1"], ["b", "b.1"], False),
+        (["b.1"], ["b", "b.1"], False),
+        (["b"], ["b", "b.1"], True),
+    ],
+)
+def test_old_worker_holds_the_level_until_its_newest_credential_is_revoked(
+    run_term, reissued_ids, revoked_ids, is_raised
+):
+    assert not run_term([build_worker("a"), build_worker("b", OLD_LEVEL)])
+    run_term.values.update({feature_level.REISSUE_PREFIX + i: b"" for i in reissued_ids})
+
+    assert run_term([build_worker("a")], revoked_ids=revoked_ids) == is_raised
 
 
 def test_restored_cluster_waits_for_further_workers(run_term):

@@ -154,6 +154,8 @@ UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteReco
 REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, RevocationResult)
 REVOKE_SITES = Call("/v1/operator/sites/revoke-batch", _OPERATORS, SiteNames, RevocationResult)
 REVOKE_CREDENTIAL = Call("/v1/operator/credentials/revoke", _OPERATORS, Revocation, Empty)
+# From protocol version 5: states that the node of a credential returns with the next credential ID.
+RECORD_REISSUE = Call("/v1/operator/credentials/reissue", _OPERATORS, Revocation, Empty)
 REPEAT_REVOCATIONS = Call(
     "/v1/replica/revocations/repeat",
     {Role.REPLICA},

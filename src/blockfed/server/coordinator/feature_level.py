@@ -8,9 +8,11 @@ from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time
-from blockfed.protocol.rpc import Peer, Role
+from blockfed.protocol.membership import Revocation
+from blockfed.protocol.rpc import Empty, Peer, Role
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.protocol.workers import WorkerInfo
+from blockfed.security.revocation import build_next_id, list_previous_ids
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.replica_status import get_replica_statuses
@@ -20,6 +22,7 @@ from blockfed.server.metadata.store import StoreUnavailableError
 CHECK_INTERVAL_SECONDS = 1
 RESTORE_SECONDS = 30  # for which a restored cluster waits for its workers, unless it is resumed
 OLD_WORKER_PREFIX = "old-workers/"  # + node: WorkerInfo. Older releases ignore the key.
+REISSUE_PREFIX = "reissues/"  # + the old credential ID: Revocation. Likewise.
 FEATURE_LEVEL_COMMAND = "feature-level raise"  # in the audit log, from which a restore repeats it
 
 logger = logging.getLogger(__name__)
@@ -39,10 +42,10 @@ async def maintain_feature_level(
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         statuses = await get_replica_statuses(context.network, context.replicas)
         versions = {name: s.protocol_version if s else level for name, s in statuses.items()}
+        revoked_ids = await _list_retired_ids(context)
         workers |= _index_oldest_processes(
             [*refused_workers, *(member.info for member in context.list_members())]
         )
-        revoked_ids = context.state_store.state.revoked_credentials
         versions |= {  # an earlier leader has lost it, so its version is unknown
             name: level
             for name, worker in context.observations.lost_workers.items()
@@ -70,6 +73,25 @@ async def maintain_feature_level(
             logged_names = names
     await asyncio.Event().wait()
     raise AssertionError("the event is never set")
+
+
+async def record_reissue(context: LeaderContext, _peer: Peer, request: Revocation) -> Empty:
+    """Let a worker hold the level although the revocation of its old key follows."""
+    await context.confirm_leadership()
+    if context.state_store.state.feature_level < PROTOCOL_VERSION:
+        await context.state_store.save_records({REISSUE_PREFIX + request.credential_id: request})
+    return Empty()
+
+
+async def _list_retired_ids(context: LeaderContext) -> set[str]:
+    """Return the revoked credential IDs, except those whose node has a valid reissued one."""
+    revoked_ids = set(context.state_store.state.revoked_credentials)  # a reissue is stored earlier
+    try:
+        keys = await context.state_store.read_values(REISSUE_PREFIX) if revoked_ids else {}
+    except StoreUnavailableError:
+        return set()
+    next_ids = (build_next_id(key.removeprefix(REISSUE_PREFIX)) for key in keys)
+    return revoked_ids.difference(*(list_previous_ids(i) for i in next_ids if i not in revoked_ids))
 
 
 async def _read_old_workers(context: LeaderContext) -> dict[str, WorkerInfo]:

@@ -40,7 +40,7 @@ from blockfed.security.grants import generate_grant_key
 from blockfed.server.coordinator import api
 from blockfed.server.coordinator.agreement import measure_agreement
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.feature_level import maintain_feature_level
+from blockfed.server.coordinator.feature_level import maintain_feature_level, record_reissue
 from blockfed.server.coordinator.masking.masked_round import MaskedAggregation
 from blockfed.server.coordinator.records import (
     STATE_KEY,
@@ -168,6 +168,7 @@ class Coordinator:
         self.add_route(router, membership.REVOKE_SITE, api.membership.revoke_site)
         self.add_route(router, membership.REVOKE_SITES, api.membership.revoke_sites)
         self.add_route(router, membership.REVOKE_CREDENTIAL, api.membership.revoke_credential)
+        self.add_route(router, membership.RECORD_REISSUE, record_reissue)
         self.add_route(router, membership.REPEAT_REVOCATIONS, api.membership.repeat_revocations)
         self.add_route(router, membership.GET_REQUIREMENTS, api.membership.get_requirements)
 

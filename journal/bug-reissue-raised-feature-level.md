@@ -1,0 +1,15 @@
+# `node reissue` raised the feature level beside an older worker
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**Symptom.** During an upgrade, the last older worker was stopped and reissued. The level rose at once, so that worker was refused at its start, and no node could return to its release.
+
+**Cause.** A worker holds the level until its credential is revoked, and `node reissue` sent the same revocation as `node revoke`.
+
+**Fix.** `node reissue` first tells the leader that the node returns with the next credential ID. The worker then holds the level until it is upgraded, or that ID is revoked.
+It is a new endpoint, because a request may have no new field below the new level. Deferring the revocation was rejected on paper: the old key may be stolen.
+
+**Cost.** Below the leader's protocol version, one read of etcd each second. A reissued worker that never starts needs `node revoke`.
+A leader of 0.4.0 stores no reissue, and a backup of 0.3.0 lists no workers, so those cases remain.
+
+**Test.** `tests/operations/test_reissue_in_upgrade.py`, and `tests/coordinator/test_old_workers.py`.
