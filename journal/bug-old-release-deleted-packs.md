@@ -12,6 +12,11 @@ unlinks such names at its start, fails on a directory, and exits with its name, 
 install. Moving the packs would have ended the return to 0.4.0 during an upgrade. No file was found that stops 0.3.0 but
 not 0.4.0, so a directory at level 4 has no marker.
 
+A second comparison of both releases' start found that they treat every name in the data directory alike. Two options were rejected on paper: a field in
+`replica.json` that only 0.4.0 knows, which rewrites the operator's file, and a hard link to each pack, which leaks the space that 0.4.0 frees. Both would
+cover only the time from a replica's upgrade to level 5. No later release can protect a directory that only 0.4.0 has opened, so **level 4 stays open**,
+with an expected failure in `tests/known_issues/test_old_release.py`.
+
 **Cost.** None.
 
 **Test.** `tests/compatibility/test_release_marker.py`.

@@ -34,4 +34,7 @@ One site can therefore wait in several rounds, up to `max_staleness`. If each si
 **Cost.** In a round with a conflict, one group resends, and the round is extended for it by up to 120 s. The deferred site's next update waits for that outcome.
 Restricted sites no longer spread over subgroups. If both sides are at `max_staleness`, a deferral would end an accepted update, so **the block is still held**.
 
+Four later runs of 12 sites under faults had nine such holds in 246 versions. In each, the block's parameters had at most K contributors, so the others could not have
+advanced them. In one, the policies shared only a region that was down. In two, the others could have advanced the block's buffers alone.
+
 **Test.** `tests/coordinator/test_tensor_residency.py` and `tests/deterministic/test_region_conflicts.py`. The remaining hold is in `tests/known_issues/test_regions.py`.

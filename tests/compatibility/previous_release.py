@@ -11,13 +11,13 @@ PREVIOUS_RELEASE = "0.3.1"
 COMMIT = "f8bb5e4"
 
 
-def write_previous_release(directory):
+def write_previous_release(directory, commit=COMMIT):
     """Return a directory for PYTHONPATH. Skips the test if the release's commit is absent."""
     git, archive_path = ["git", "-C", Path(__file__).parents[2]], directory / "source.zip"
-    lookup = [*git, "cat-file", "-e", f"{COMMIT}^{{commit}}"]
+    lookup = [*git, "cat-file", "-e", f"{commit}^{{commit}}"]
     if not shutil.which("git") or subprocess.run(lookup, capture_output=True).returncode:
-        pytest.skip(f"needs commit {COMMIT} of the git history")
-    subprocess.run([*git, "archive", "--output", archive_path, COMMIT, "src"], check=True)
+        pytest.skip(f"needs commit {commit} of the git history")
+    subprocess.run([*git, "archive", "--output", archive_path, commit, "src"], check=True)
     shutil.unpack_archive(archive_path, directory)
     if compiler := shutil.which("cc"):  # without one, that release uses NumPy
         options = ["-shared", "-fPIC", "-O1", "-fwrapv", "-ffp-contract=off"]
