@@ -26,8 +26,9 @@ blocks = [
     { name = "held", tensors = ["held.*"], modalities = ["held"] },
     { name = "local", tensors = ["local.*"], private = true },
 ]
-modalities.rare.min_contributors = 4
-modalities.held.min_contributors = 12  # reached in the last round
+has_table.common = false
+modalities.rare = { min_contributors = 4, has_tokens = false }
+modalities.held = { min_contributors = 12, has_tokens = false }  # reached in the last round
 rounds = { duration_seconds = 1.5, min_contributors = 1, max_staleness = 500, max_norm_ratio = inf }
 retention.recent_versions = 2000
 """

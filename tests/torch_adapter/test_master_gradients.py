@@ -4,10 +4,13 @@ import pytest
 import torch
 from torch import nn
 
+from blockfed.torch import AmbiguousTrainingError
+from blockfed.torch.declarations import inputs
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.optim.optimizers import match_master_weights
 from tests.torch_adapter.models import observe_round
 from tests.torch_adapter.optimizers import PartitionedMasterWeights
+from tests.torch_adapter.test_evidence import create_process_group_stub
 
 CONFIG = """
 name = "masters"
@@ -105,19 +108,19 @@ def test_momentum_without_examples_is_not_declared(optimizer_name, input_name, i
 
 
 def test_unused_table_in_an_unknown_partition_is_not_declared():
-    """An interrupted job cannot merge the gradients of other ranks."""
     run_round = create_round_runner("zero", is_table_remote=True)
 
     assert run_round("data") == ALL_BLOCKS
     assert run_round("absent") == {"report", "head"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has neither calls nor gradients")
-def test_unused_compiled_table_in_an_unknown_partition_is_not_declared():
+def test_unused_compiled_table_in_an_unknown_partition_raises(monkeypatch):
     run_round = create_round_runner("zero", is_compiled=True, is_table_remote=True)
     run_round("data")
+    monkeypatch.setattr(inputs, "distributed", create_process_group_stub(2))
 
-    assert run_round("absent") == {"report", "head"}
+    with pytest.raises(AmbiguousTrainingError, match="'codes' had no data on this rank"):
+        run_round("absent")
 
 
 @pytest.mark.parametrize("optimizer_name", OPTIMIZERS)

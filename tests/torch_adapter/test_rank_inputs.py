@@ -19,6 +19,7 @@ from blockfed.torch import (
     join_federation,
     write_initial_model,
 )
+from tests.torch_adapter.optimizers import PartitionedMasterWeights
 from tests.torch_adapter.step_model import TIMEOUT
 
 CONFIG = """
@@ -41,7 +42,7 @@ class Model(nn.Module):
         )
 
     def forward(self, reports, slides):
-        return self.report(reports) + self.slide(slides)
+        return self.report(reports) + (0 if slides is None else self.slide(slides))
 
 
 def take_steps(model, has_slides):
@@ -112,6 +113,33 @@ def exit_rank_early(rank, directory, site_directories, is_terminated, data_rank=
     os._exit(0)
 
 
+def exit_partitioned_job(rank, directory, site_directories):
+    """The second rank has the masters of the encoder's last layer. Only one job has a slide."""
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    for site_directory, slide_step in zip(site_directories, [None, 2], strict=True):
+        model = Model().requires_grad_()
+        optimizer = PartitionedMasterWeights(model.parameters(), torch.optim.AdamW)
+        compiled_model = torch.compile(model, backend="eager")
+
+        def take_step(has_slides, forward=compiled_model, optimizer=optimizer):
+            optimizer.zero_grad()
+            inputs = torch.randn(8, 8), torch.randn(8, 8) if has_slides else None
+            forward(*inputs).square().mean().backward()
+            optimizer.step()
+
+        take_step(has_slides=True)  # leaves momentum
+        with (
+            contextlib.suppress(SystemExit),
+            join_continuously(model, site_directory, COUNTS, timeout=TIMEOUT) as site,
+        ):
+            for step in range(3):
+                take_step(has_slides=step == slide_step)
+                site.finish_step()
+            sys.exit(0)
+        distributed.barrier()
+    os._exit(0)
+
+
 def commit_updates_of_ranks(directory, rank_function):
     """Return each committed update's example count for `slide_encoder`."""
     paths = directory / "federation.toml", directory / "model.safetensors"
@@ -137,6 +165,10 @@ def test_data_of_another_rank_is_declared_at_an_early_exit(tmp_path, is_terminat
     rank_function = functools.partial(exit_rank_early, is_terminated=is_terminated)
 
     assert commit_updates_of_ranks(tmp_path, rank_function) == [100]
+
+
+def test_momentum_in_another_partition_is_not_declared_at_an_early_exit(tmp_path):
+    assert commit_updates_of_ranks(tmp_path, exit_partitioned_job) == [None, 100]
 
 
 def test_placeholders_of_all_ranks_are_not_declared_at_an_early_exit(tmp_path):

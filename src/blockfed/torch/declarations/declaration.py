@@ -134,7 +134,7 @@ class BlockSelector:
             reason = None if is_explicit else evidence.find_exclusion(block)
             is_undecided = self._input_log.has_unknown_ranks and not is_explicit
             is_undecided &= change is BlockChange.TRAINED
-            if is_undecided and (reason := reason or evidence.find_uncalled_modality(block)):
+            if is_undecided and (reason := reason or evidence.find_missing_evidence(block)):
                 reasons[block] = UNKNOWN_RANK_REASON.format(reason)
                 continue
             if block in self._confirmed_blocks and not (is_explicit or reason):

@@ -11,7 +11,7 @@ from torch.nn.modules.conv import _ConvNd
 
 from blockfed.site.updates.block_changes import MIN_DECAY_BITS, BlockClassifier, Gradient
 from blockfed.site.updates.changes import ChangeKind
-from blockfed.torch.declarations.gradients import GradientLog
+from blockfed.torch.declarations.gradients import GradientLog, is_partitioned
 from blockfed.torch.declarations.inputs import InputKind, InputLog
 from blockfed.torch.declarations.script_flow import ScriptFlow
 from blockfed.torch.module.binding import ModelBinding
@@ -72,9 +72,14 @@ class RoundEvidence:
             return "none of its layers was called"
         return self._select_evidence(block)._find_fixed_input(block)
 
-    def find_uncalled_modality(self, block: str) -> str | None:
-        """Describe a modality of `block` whose input, if there was one, only unknown ranks saw."""
-        log = self._input_log
+    def find_missing_evidence(self, block: str) -> str | None:
+        """Describe how only unknown ranks can have seen the data of `block`."""
+        log, gradients = self._input_log, self._gradient_log
+        tensors = [self._binding.tensors[name] for name in self.classifier.list_parameters(block)]
+        kinds = {gradients.get_gradient(x) for x in tensors if is_partitioned(x)}
+        is_unseen = not (log.blocks[block].modules or Gradient.NONZERO in kinds)
+        if is_unseen and Gradient.UNKNOWN in kinds and gradients.step_count:
+            return "neither a call nor a gradient was seen"
         if log.has_compiled_calls or log.script_calls or not log.is_complete(block):
             return None
         for modality in self._modalities[block]:

@@ -4,7 +4,7 @@ The first Adam step of a few parameters can equal that of weight decay alone, an
 earlier round resembles training.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from typing import Any, cast
 
 import torch
@@ -42,6 +42,8 @@ class GradientLog:
         self._master_tensors: list[Tensor] = []  # so that no new tensor gets one of their IDs
         self._masters: dict[int, WeightCopy] = {}  # this rank's segment of each stepped parameter
         self._has_seen_capture = False
+        # Runs in each step that changes `get_step_gradient`. Every step then reads the flags.
+        self.on_change: Callable[[], object] | None = None
         observe_step_starts(self)
         observe_steps(self)
 
@@ -73,14 +75,19 @@ class GradientLog:
             return Gradient.UNKNOWN  # until `merge_shards`
         return gradient
 
-    def get_local_gradient(self, parameter: Tensor) -> Gradient:
-        """Return that of this rank's shard or partition. An empty one is `ZERO`."""
+    def get_step_gradient(self, parameter: Tensor) -> Gradient:
+        """Like `get_local_gradient`, but it ignores any write outside the steps."""
         if is_partitioned(parameter) and cast(Any, parameter)._hp_mapping is None:
             return Gradient.ZERO
         if flag := self._flags.get(id(parameter)):
             return Gradient.NONZERO
-        if flag is None or self._has_seen_capture:
-            return Gradient.UNKNOWN
+        return Gradient.UNKNOWN if flag is None or self._has_seen_capture else Gradient.ZERO
+
+    def get_local_gradient(self, parameter: Tensor) -> Gradient:
+        """Return that of this rank's shard or partition. An empty one is `ZERO`."""
+        gradient = self.get_step_gradient(parameter)
+        if gradient is not Gradient.ZERO or id(parameter) not in self._flags:
+            return gradient
         values = self._get_stepped_values(id(parameter))
         is_intact = int(compute_checksum(values)) == int(self._checksums[id(parameter)])
         if master := self._masters.get(id(parameter)):
@@ -108,12 +115,15 @@ class GradientLog:
             for tensor in list_parameters(optimizer)
             for key, gradient in self._list_unsettled_gradients(tensor)
         }
+        previous_flags = [self._flags.get(key) for key in flags]
         self._flags |= flags
         # Reading the flags blocks on their device, so only steps 1, 2, 4, 8 and so on do.
-        if self.step_count.bit_count() == 1:
+        if self.on_change or self.step_count.bit_count() == 1:
             self._flags |= zip(flags, map(bool, copy_to_host([*flags.values()])), strict=True)
         for key in (key for key in flags if self._flags[key] is not True):
             self._checksums[key] = compute_checksum(self._get_stepped_values(key))
+        if self.on_change and previous_flags != [self._flags[key] for key in flags]:
+            self.on_change()
 
     def _list_unsettled_gradients(self, tensor: Tensor) -> Iterator[tuple[int, Tensor]]:
         """Yield the ID and the local gradient of each parameter that `tensor` is or trains."""

@@ -49,8 +49,9 @@ class RankRecorder:
     ) -> None:
         self._model, self._store, self._number = model, store, 0
         # A reference cycle would keep Gloo's threads alive after `destroy_process_group`.
-        reference = weakref.WeakMethod(self._publish_inputs)
-        self._input_log = None if is_owner else InputLog(lambda: (call := reference()) and call())
+        reference = weakref.WeakMethod(self._publish_record)
+        self._on_change = lambda: (call := reference()) and call()
+        self._input_log = None if is_owner else InputLog(self._on_change)
         self._gradient_log = GradientLog() if is_sharded else None
         self._parameters: dict[str, nn.Parameter] = {}  # by path
 
@@ -61,6 +62,7 @@ class RankRecorder:
         self._number, self._parameters = scope.number, dict(self._model.named_parameters())
         if any(map(is_partitioned, self._parameters.values())):
             self._gradient_log = self._gradient_log or GradientLog()
+            self._gradient_log.on_change = self._on_change if self._input_log else None
         if self._gradient_log:
             self._gradient_log.start_round(self._model)
         if self._input_log:
@@ -73,7 +75,10 @@ class RankRecorder:
         if log := self._gradient_log:
             gradients = {path: log.get_local_gradient(x) for path, x in self._parameters.items()}
         inputs = self._input_log.summarize_calls() if self._input_log else None
-        return RankRecord(self._number, inputs, gradients)
+        record = RankRecord(self._number, inputs, gradients)
+        if log and log.on_change:  # an exit that follows must not merge less evidence
+            self._store.write_record(record)
+        return record
 
     def close(self) -> None:
         if self._gradient_log:
@@ -81,7 +86,11 @@ class RankRecorder:
         if self._input_log:
             self._input_log.close()
 
-    def _publish_inputs(self) -> None:
-        """It runs in the forward or backward pass, so it precedes the owner's step."""
+    def _publish_record(self) -> None:
+        """It runs in a pass or a partition's step, so it precedes the end of the owner's step."""
         assert self._input_log is not None
-        self._store.write_record(RankRecord(self._number, self._input_log.summarize_calls(), {}))
+        gradients: dict[str, Gradient] = {}
+        if (log := self._gradient_log) and log.on_change:
+            gradients = {path: log.get_step_gradient(x) for path, x in self._parameters.items()}
+        inputs = self._input_log.summarize_calls()
+        self._store.write_record(RankRecord(self._number, inputs, gradients))

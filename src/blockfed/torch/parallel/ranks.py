@@ -188,7 +188,9 @@ class RankGroup:
         FSDP2 needs the same boundary and `step_count` on all ranks.
         """
         if self._recorder and self._selector:
-            self._selector.merge_records([None, *map(self._store.read_record, self._ranks[1:])])
+            own_record = None if self.host_copy else self._recorder.build_record()
+            records = map(self._store.read_record, self._ranks[1:])
+            self._selector.merge_records([own_record, *records])
         if self.host_copy:
             gather = self.gather_state
             return self.host_copy.gather_after_interruption(match, has_failed, step_count, gather)
