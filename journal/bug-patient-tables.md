@@ -16,6 +16,10 @@ A second test, by a model, found that a blank last line of a single column count
 Blank lines at the end are now ignored, and a total must be the last value, zeros included. It also found that a single column of `1.504` is refused.
 That stays: the file has no delimiter to decide it, and a guess misreads `245.200` 1,000-fold without a message.
 
+An independent test of the connectors, by a model, found two files that 0.4.0 had refused and that this reader misread. A title row `Sorted by:,Diagnosis,` was taken for the header,
+so the column of physicians was sent. A second row that alone has the names in its columns is now an error. Refusing every such row would refuse a column `edema` with the value `edema`,
+and requiring a heading in each column would refuse the index column that pandas writes. Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
+
 **Cost.** A column in which every fraction has three decimals is refused, unless the delimiter is a comma. Empty rows that a spreadsheet leaves below the data
 count as missing values; a warning gives their number.
 

@@ -49,6 +49,9 @@ def test_numbers(tmp_path, text, expected):
         ("ward;age\na;12\nb;245.200\n", "line 3: .* decimals or thousands"),
         ('ward,age\na,"245,200"\n', "line 2: .* decimals or thousands"),
         ("ward;age\na;1,5\nb;1.5\nc;1.500\n", "line 4: .* decimals or thousands"),
+        ("ward,age\na,245.200\nb,1.245.200\n", "line 2: .* decimals or thousands"),
+        ('ward,age\na,"7,4"\nb,7.412\n', "line 3: .* decimals or thousands"),
+        ("Sorted by:,Age,\n,,\nid,weight,age\n1,80,61\n", "lines 1 and 3 both"),
         ("ward,age\na,61,5\n", "line 2 has 3 fields"),
         ("ward,age\na,<5\n", "line 2: 'age' is not a number"),
         ('age\tnote\n61\t"mild\n7\t"severe\n', "line 2: invalid CSV"),
@@ -75,6 +78,21 @@ def test_category_of_a_single_column_may_contain_a_delimiter(tmp_path):
     (path := tmp_path / "patients.csv").write_text('code\nC50;C34\n"C50,C18"\n')
 
     assert read_columns(path, [], ["code"]) == {"code": ["C50;C34", "C50,C18"]}
+
+
+@pytest.mark.parametrize("titles", ["By:,Code,\n", "By:,Code,\nFilter:,Code,\n", "By:,,Code\n"])
+def test_title_row_with_the_name_of_a_category_is_no_header(tmp_path, titles):
+    (path := tmp_path / "patients.csv").write_text(f"{titles}Case,Physician,Code\n1,Abel,J18\n")
+
+    with pytest.raises(ConfigurationError, match=r"lines 1 and \d both"):
+        read_columns(path, [], ["code"])
+
+
+def test_categories_may_equal_a_heading(tmp_path):
+    text = ",finding,edema\n0,edema,edema\n1,edema,edema\n2,mass,no\n"
+    (path := tmp_path / "patients.csv").write_text(text)
+
+    assert read_columns(path, [], ["edema"]) == {"edema": ["edema", "edema", "no"]}
 
 
 def test_category_is_printed_in_an_ascii_locale(tmp_path):

@@ -5,12 +5,13 @@ import logging
 import math
 import re
 import unicodedata
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
-from blockfed.storage.csv_tables import Row, Table, find_table, parse_number
+from blockfed.storage.csv_tables import MAX_TITLE_ROW_COUNT, Row, Table, find_table, parse_number
 
 MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
 MIN_TOTAL_TERM_COUNT = 10  # one value can equal the sum of fewer by chance
@@ -36,6 +37,7 @@ def read_columns(
         csv.field_size_limit(max(len(text), csv.field_size_limit()))
         table = _find_header(text, names)
         headings, rows = list(map(_normalize_heading, table.header)), _list_rows(table)
+        _check_single_header(table, rows, names)
         features: dict[str, Sequence[float | str | None]] = {}
         for name in names:
             if headings.count(heading := _normalize_heading(name)) > 1:
@@ -58,6 +60,26 @@ def _find_header(text: str, names: Sequence[str]) -> Table:
     if _UNDECODED_BYTE.search(text):
         description += f", or the file {ENCODING_REMEDY}"
     return find_table(text, lambda x: headings <= set(map(_normalize_heading, x)), description)
+
+
+def _check_single_header(table: Table, rows: Sequence[Row], names: Sequence[str]) -> None:
+    """A title such as `Sorted by:,age` can pass for the header, which then looks like a row.
+
+    A header has `names` in columns in which no different row has them, unlike a category's value.
+    """
+    expected_headings = sorted(set(map(_normalize_heading, names)))
+    line_numbers: dict[tuple[int, ...], dict[tuple[str, ...], int]] = defaultdict(dict)
+    for line_number, cells in rows[:MAX_TITLE_ROW_COUNT]:
+        headings = list(map(_normalize_heading, cells))
+        if cells != table.header and set(headings).issuperset(expected_headings):
+            indexes = tuple(map(headings.index, expected_headings))
+            line_numbers[indexes].setdefault(tuple(cells), line_number)
+    for line_number, *other_line_numbers in map(dict.values, line_numbers.values()):
+        if not other_line_numbers:
+            raise ConfigurationError(
+                f"lines {table.header_line_number} and {line_number} both name the columns; "
+                "delete the rows above the header, or rename a column that equals a cell's value"
+            )
 
 
 def _list_rows(table: Table) -> list[Row]:
@@ -84,6 +106,8 @@ def _parse_numbers(name: str, column: Column, delimiter: str) -> list[float | No
     """The column's unambiguous numbers decide the decimal separator of one such as `1.234`."""
     readings = {text: parse_number(text, delimiter) for text in {text for _, text in column}}
     separators = {next(iter(values)) for values in readings.values() if len(values) == 1}
+    if len(separators) > 1:  # the column contradicts what its delimiter suggests
+        readings = {text: parse_number(text, delimiter="") for text in readings}
     numbers: list[float | None] = []
     for line_number, text in column:
         values = set(readings[text].values())
