@@ -48,6 +48,16 @@ Rounds with a committed fault (F), a refused honest update (R) or a hold (H), wi
 
 One of the 300 histories has one more version with a fault than with 0.4.0: a refusal replaces a hold, which would have expired the absent sites' samples.
 
+The rule was chosen on those seeds. On new ones, `norm_histories 30000 500`, it commits more faults than 0.4.0:
+
+| | Honest updates refused | Honest contributions held | Versions with a fault | Of a minority |
+|---|---|---|---|---|
+| 0.4.0 | 2,137 | 441 | 587 | 126 |
+| Third | 2,159 | 411 | 649 | 122 |
+| **Now** | 2,124 | 418 | 600 | 121 |
+
+Three histories have more. In each, all of the newest sites have a lasting fault, which is the cost below.
+
 **What failed.** Raising the reference after any growth admitted a 1,000-fold fault. The first count rule ignored `max_count_ratio`, so `inf` did not turn it off,
 and it limited counts below 2,000, which the simulation reported. A refused fault among the newest samples restored the old median, so its repetition held the block.
 
@@ -74,7 +84,8 @@ exception needed another. Now the median of all samples stays. It can only be tr
 That deleted the window of S + 1 rounds and the second bound on steps.
 
 **Cost.** A lasting fault of 100 to 300 medians at all of the newest sites passes once half of the active sites have it: it has the norms of the two 200-fold restarts above.
-A larger honest growth beside an absent majority has the norms of a 1,000-fold fault, and is refused for 25 rounds, as in 0.4.0.
+A restart of over 300 medians of the newest sites is refused for one round, also where absent sites' high samples used to admit it.
+An honest growth of over 300 medians beside an absent majority has the norms of a 1,000-fold fault, and is refused for 25 rounds, as in 0.4.0.
 With step counts, each site has its own count limit, so a site whose count jumps can outweigh an already limited, larger one for a round.
 An honest site with over 90% of a block's examples, and no more
 steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.
