@@ -10,6 +10,6 @@ to its loaded values between the same two samples, or if all have them.
 **Rejected by reasoning.** The order of the drift and the reload does not decide: early stopping validates and reloads between the same two steps, and PEFT's attention layer merges in every pass.
 
 **Cost.** A permanent merge below the rounding tolerance is unnoticed, as in 0.4.0, if a reload of the round's zero adapter follows, or if its other matrices never changed.
-It undoes no version. Each sample takes a few more operations on 32 elements of each matrix, without a device synchronization.
+It undoes no version. A sample of 100 matrices takes 0.23 to 0.28 ms instead of 0.18 to 0.19 ms, in three alternating runs on a loaded CPU; a step over a frozen base takes two.
 
 **Tests.** `test_reload_of_the_initial_adapter_and_an_undone_merge_are_no_change` and the next two in `tests/torch_adapter/test_peft_base.py`.

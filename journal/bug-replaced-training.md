@@ -36,6 +36,7 @@ took more steps than the held round. The test also suspected `abs_()` for comple
 Neighbors are now compared within the dtype's epsilon, and the sums must correlate with the progress, with a t statistic above 5 in either direction.
 A tensor with under 16 changed elements has no such statistic, and its reload was silent. It now raises if a write between steps returns it exactly to a nonzero start,
 from at least half of its progress. A clamp only returns what a step has moved past the start. An average of such a tensor alone remains unnoticed.
+An independent test, by a model, also saw a false reload of a float32 bias before a batch norm. A step can undo progress of a rounding error, so that now needs 16 changed elements, as in 16 bits.
 
 **Raising for steps outside an optimizer failed.** Without `resume_progress`, they replace the held training, with a warning. With an error in `submit` instead, three programs in
 `test_held_progress.py` ended at their first held round: one that trains a deep copy, one that builds its master weights in each round, and handwritten steps. All three send a right update today.

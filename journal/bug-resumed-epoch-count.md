@@ -6,6 +6,8 @@
 
 **Fix.** With PyTorch's own samplers, the position is the number of batches that the loader's iterator has yielded.
 
-**Still open** for another sampler. It may skip the trained rows itself and still report its whole length, so the same rule would count a short batch's packed tokens as examples.
+Another sampler may skip the trained rows itself and still report its whole length, so that rule would count a short batch's packed tokens as examples.
+A resumed epoch therefore uses the number of indexes that the sampler has drawn for each batch, which was already recorded for samplers without a `batch_size`.
+That costs one entry in a queue for each batch. With `in_order=False`, the estimate remains.
 
 **Test.** `test_resumed_epoch_counts_its_last_batch` has all three cases.

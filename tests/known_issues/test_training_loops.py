@@ -6,7 +6,8 @@ import pytest
 import torch
 
 from blockfed.errors import ConfigurationError
-from blockfed.torch import StaleWeightsError, join_federation
+from blockfed.torch import StaleWeightsError, join_federation, register_load_hook
+from blockfed.torch.tensors.constants import ConstantCheck
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
 from tests.torch_adapter.step_model import StepModel, train_steps
 from tests.torch_adapter.test_interruptions import (
@@ -28,6 +29,7 @@ from tests.torch_adapter.test_program_edits import (
     take_steps,
 )
 from tests.torch_adapter.test_resume import run_round
+from tests.torch_adapter.test_schedule_free import PRIVATE_BLOCKS, create_trainer, take_weight_steps
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
@@ -74,6 +76,53 @@ def test_average_of_a_tiny_tensor_keeps_its_held_training(tmp_path):
 
     with contextlib.suppress(ConfigurationError):
         assert run_two_rounds(tmp_path, model, train_model) == {"weight": 8, "bias": 6}
+
+
+def test_older_average_beside_a_load_hook_keeps_the_held_training(tmp_path):
+    def train_model(is_held):
+        start = model.weight.detach().clone()
+        take_steps(model.weight, 4)
+        if not is_held:
+            model.weight.data.lerp_(start, 0.5)
+
+    register_load_hook(model := create_model(weight=(16, 16)), lambda *_: None)
+
+    with contextlib.suppress(ConfigurationError):
+        assert run_two_rounds(tmp_path, model, train_model) == {"weight": 6}
+
+
+def test_checkpoint_in_a_part_of_the_iterate_undoes_no_version(tmp_path):
+    model, optimizer = create_trainer(20)
+    optimizer.train()
+    checkpoint = (iterate := optimizer.state[model.weight]["z"]).clone()
+    with EditFederation(tmp_path, model, 1, PRIVATE_BLOCKS) as edits:
+        with enter_round(model, edits.site_directory) as training_round:
+            take_weight_steps(model, optimizer, 50)
+            training_round.submit(COUNTS | {"trunk": 100})
+        earlier_steps = edits.commit_steps()["weight"]
+        with (
+            contextlib.suppress(ConfigurationError, StaleWeightsError),
+            enter_round(model, edits.site_directory) as training_round,
+        ):
+            iterate[:4] = checkpoint[:4]
+            take_weight_steps(model, optimizer, 5)
+            training_round.submit(COUNTS | {"trunk": 100})
+
+        assert (edits.commit_steps()["weight"] >= earlier_steps).all()
+
+
+def test_undone_merges_of_a_long_round_are_no_change():
+    """PEFT's layer for `nn.MultiheadAttention` merges its adapter in each forward pass."""
+    torch.manual_seed(0)
+    layer = torch.nn.Linear(128, 128, dtype=torch.bfloat16).requires_grad_(False)
+    (check := ConstantCheck(layer, ["weight"])).record_load(())
+    for _ in range(1000):
+        delta = layer.weight.std() * torch.randn_like(layer.weight)
+        layer.weight.add_(delta).sub_(delta)
+        check.count_step()
+        check.count_rewrites()
+
+    assert not check.list_changes()
 
 
 @pytest.mark.xfail(strict=True, raises=StaleWeightsError, reason="docs/known-issues.md")

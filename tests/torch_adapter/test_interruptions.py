@@ -39,7 +39,7 @@ def long_step_wait(monkeypatch):
 @pytest.fixture
 def no_backups(monkeypatch):
     """An earlier test's module may have the values of this one's last boundary."""
-    monkeypatch.setattr("blockfed.torch.boundaries.backups._list_live_tensors", lambda _: ())
+    monkeypatch.setattr("blockfed.torch.boundaries.boundary.find_backups", lambda *_: None)
 
 
 def interrupt_job(cause):

@@ -476,18 +476,20 @@ class ResumedSampler(torch.utils.data.SequentialSampler):
         return iter(range(4, len(self)))
 
 
-UNKNOWN_OFFSET = pytest.mark.xfail(raises=AssertionError, strict=True, reason="it may have resumed")
-
-
 @pytest.mark.parametrize(
     ("sampler", "expected_count"),
-    [(None, 8), (ResumedSampler(range(9)), 5), pytest.param(range(9), 8, marks=UNKNOWN_OFFSET)],
+    [(None, 8), (ResumedSampler(range(9)), 5), (range(9), 8)],
     ids=["default", "resumed", "custom"],
 )
-def test_resumed_epoch_counts_its_last_batch(federation, tmp_path, sampler, expected_count):
+@pytest.mark.parametrize("worker_count", [0, 2])
+def test_resumed_epoch_counts_its_last_batch(
+    federation, tmp_path, sampler, expected_count, worker_count
+):
     """Lightning runs 2 of the 3 batches. Unless the sampler resumes, those are the full ones."""
     examples, path = list(torch.zeros(9, 5)), tmp_path / "step.ckpt"
-    loader = torch.utils.data.DataLoader(examples, 4, sampler=sampler, collate_fn=torch.cat)
+    loader = torch.utils.data.DataLoader(
+        examples, 4, sampler=sampler, num_workers=worker_count, collate_fn=torch.cat
+    )
     trainer = build_trainer()
     trainer.fit_loop.epoch_loop.max_steps = 1
     trainer.callbacks.append(

@@ -164,6 +164,19 @@ def test_reload_of_a_tiny_tensor_keeps_its_held_training(
         assert steps == {"weight": 8, "bias": (4 + later_step_count) * size / 2}
 
 
+def test_step_that_undoes_progress_of_one_rounding_error_is_no_reload(tmp_path):
+    """A bias before a batch norm gets only such steps."""
+
+    def train_model(is_held):
+        take_steps(model.weight, 4)
+        model.bias.grad = torch.eye(32)[0] * (1 if is_held else -1)
+        torch.optim.SGD([model.bias], 2**-23).step()
+
+    (model := create_model(weight=(16, 16), bias=(32,))).bias.data[0] = 1.5
+
+    assert run_two_rounds(tmp_path, model, train_model) == {"weight": 8, "bias": 0}
+
+
 def test_tiny_tensor_that_is_clamped_at_its_start_is_no_reload(tmp_path):
     def train_model(is_held):
         take_steps(model.weight, 4)

@@ -139,15 +139,18 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
                 if sampler is not None and not getattr(sampler, "batch_size", None):
                     raise ConfigurationError(UNKNOWN_SIZE_MESSAGE)
             return 0
+        drawn_size = pop_sampled_size(iterator := _find_iterator(trainer))
+        if drawn_size and getattr(iterator, "_num_yielded", 0) <= batch_index:
+            return drawn_size  # in a resumed epoch, the sampler may have started again
         if size := getattr(sampler, "batch_size", None):
             drawn_count = (
                 _count_drawn_batches(trainer, batch_index) * size - self._missing_row_count
             )
             remaining_count = get_length(find_sampler(loader)) - drawn_count
             return int(min(size, remaining_count) if remaining_count > 0 else size)
-        if not (size := pop_sampled_size(_find_iterator(trainer))):
+        if not drawn_size:
             raise ConfigurationError(UNKNOWN_SIZE_MESSAGE)
-        return size
+        return drawn_size
 
     def _validate_single_item(self, trainer: Trainer, batch: Any) -> None:
         """With `batch_size=1`, the rows of a batch may be an example's tokens, or examples."""

@@ -2,7 +2,7 @@
 
 It only reads: one element of each parameter, and the whole one if that element has returned.
 
-A tensor with under 16 elements, or in 16 bits under 16 changed ones, is not checked.
+A tensor with under 16 elements, or under 16 that changed by about a rounding error, is not checked.
 """
 
 from collections.abc import Mapping
@@ -12,6 +12,7 @@ import numpy as np
 import torch
 from torch import Tensor, nn
 
+from blockfed.torch.stale_weights.constraint_edits import TOLERANCE
 from blockfed.torch.tensors.arrays import copy_to_host, get_local_values
 from blockfed.torch.tensors.naming import is_sharded_tensor
 
@@ -42,8 +43,9 @@ class ReloadCheck:
             changes = (values - start).abs_()
             if changed_count := int(changes.count_nonzero()):
                 index = tuple(map(int, np.unravel_index(int(changes.argmax()), values.shape)))
-                # In 16 bits, rounding absorbs the steps of most elements.
-                count = changed_count if values.itemsize < 4 else values.numel()
+                # Rounding absorbs most elements' steps in 16 bits, or if they are that small.
+                is_rounded = values.itemsize < 4 or changes[index] <= TOLERANCE * start[index].abs()
+                count = changed_count if is_rounded else values.numel()
                 self._probes[path] = _Probe(
                     tensor, starts[path], index, float(start[index]), count >= MIN_ELEMENT_COUNT
                 )

@@ -1,4 +1,4 @@
-"""The number of rows that a batch sampler without a `batch_size` has drawn for each batch.
+"""The number of rows that a batch sampler has drawn for each batch.
 
 A trainer's callback sees only the collated batch, and a `DataLoader` has no hook for its indexes.
 """
@@ -26,7 +26,7 @@ def observe_sampled_batches() -> None:
 
     def record_indexes(iterator: Any) -> Any:
         indexes = draw_indexes(iterator)
-        if iterator._auto_collation and not getattr(iterator._index_sampler, "batch_size", None):
+        if iterator._auto_collation:
             # Persistent workers keep their iterator, and drop what it prefetched in the last epoch.
             if iterator not in _sizes or _sizes[iterator][0] is not iterator._sampler_iter:
                 _sizes[iterator] = iterator._sampler_iter, deque(maxlen=MAX_PREFETCHED_BATCH_COUNT)
