@@ -65,8 +65,8 @@ class Reconcile(Command):
     is_needed: bool  # False: a draining worker may exit
     attestation: Attestation
     is_closing: bool = False  # throttle readers
-    # From feature level 5, after a restore or an accepted loss: the ID of the list of the sites'
-    # and named operators' credentials. The list is sent until the worker has reported that ID.
+    # For a worker with protocol version 5, after a restore or an accepted loss: the ID of the list
+    # of the sites' and named operators' credentials. The list is sent until it reports that ID.
     reader_list_id: Annotated[SequenceId | None, OMIT_IF_NONE] = None
     reader_credentials: Annotated[tuple[str, ...] | None, OMIT_IF_NONE] = None
 
