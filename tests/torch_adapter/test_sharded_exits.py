@@ -14,7 +14,6 @@ from torch import distributed
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
-from blockfed.errors import BlockfedError
 from blockfed.torch import join_federation
 from blockfed.torch.loops import private_saver
 from blockfed.torch.loops.session import SiteSession
@@ -118,7 +117,7 @@ def interrupt_submit(rank, site_directories):
         with contextlib.closing(loop), patch.object(SiteSession, "prepare_update", send_signals):
             training_round = next(loop)
             train_shards(model, lambda: None, 2)
-            with pytest.raises(KeyboardInterrupt if rank in signalled_ranks else BlockfedError):
+            with pytest.raises(KeyboardInterrupt):
                 training_round.submit(COUNTS)
         distributed.barrier()
 

@@ -37,6 +37,10 @@ LAST_WAIT_SECONDS = 60
 Result = TypeVar("Result")
 
 
+class OwnerInterrupt(KeyboardInterrupt):
+    """Ctrl-C has interrupted the rank that runs the site's client."""
+
+
 class RankGroup:
     """Every rank makes the same calls. Without a process group, they involve no collective."""
 
@@ -97,7 +101,7 @@ class RankGroup:
         result: Result
         if not self.is_owner:
             result = self._broadcast_object(None)
-            if isinstance(result, Exception):
+            if isinstance(result, BaseException):
                 raise result
             return result
         try:
@@ -113,7 +117,8 @@ class RankGroup:
         try:
             result = self.run_on_owner(termination.release_interrupts()(function))
         except BaseException as error:
-            if self.is_owner or isinstance(error, Exception):  # otherwise this rank left alone
+            # Otherwise this rank has left alone.
+            if self.is_owner or isinstance(error, Exception | OwnerInterrupt):
                 self.broadcast_state()
             raise
         self.broadcast_state()
@@ -230,6 +235,8 @@ class RankGroup:
 
 
 def _copy_error(error: BaseException) -> Any:
+    if isinstance(error, KeyboardInterrupt):
+        return OwnerInterrupt()
     if isinstance(error, Exception):
         with contextlib.suppress(pickle.PickleError, TypeError, AttributeError):
             return pickle.loads(pickle.dumps(error))
