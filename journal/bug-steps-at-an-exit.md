@@ -17,8 +17,8 @@ counts a heartbeat there; without one for 10 s, the wait ends and the gather rai
 
 A rank that is blocked in a step cannot read its shards under NCCL, whose stream waits for the collective, so it copies them beforehand.
 
-**Still open.** If Ctrl-C reaches one FSDP2 rank just before a step's collective and another just after its start, the shared steps since the last snapshot are dropped, with a
-warning. `benchmarks.interrupted_jobs` showed that once in 48 jobs, with seed 8101. Copying the shared shards in each step would cost too much, so the ranks would have to agree on Ctrl-C at a boundary, as they do on SIGTERM.
+**Still open.** If one FSDP2 rank leaves just before a collective that another has started, the shared steps since the last snapshot are dropped, with a
+warning. Copying the shared shards in each step would cost too much, so the ranks [agree on Ctrl-C at a boundary](bug-signals-between-collectives.md), as they do on SIGTERM.
 With over 16 MiB of private shards on a rank, such an exit keeps only the last periodic save, at most 10 s or 100 save durations old.
 
 **Cost.** Under FSDP2, one host copy of the private shards in each step, two waits in each round, which poll every 2 to 50 ms, and one write to the store each second. The change of Lightning's launcher uses a private class, which the test imports.

@@ -19,8 +19,10 @@ from blockfed.torch.loops import private_saver
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.parallel import exit_barrier
 from blockfed.torch.parallel.ranks import RankGroup
+from blockfed.torch.termination import termination
 from tests.support import wait_until
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
+from tests.torch_adapter.test_interruptions import signal_handlers  # noqa: F401
 from tests.torch_adapter.test_private_saves import LOOP_NAMES, enter_loop, read_private_values
 
 
@@ -201,6 +203,31 @@ def test_sigint_between_boundaries_keeps_the_steps_of_every_shard(federation, tm
     ledger = federation.operator.get_record(federation.cluster.close_round(TIMEOUT)).ledger
     assert [update.step_count for update in ledger.updates] == [3] * 3
     assert federation.fetch_values("common", 1) == [1.5]
+
+
+@pytest.mark.usefixtures("signal_handlers")
+def test_sigint_during_the_delivery_of_signals_waits_for_the_other_ranks():
+    call_handler, boundary_indexes = termination.call_deferred_handler, []
+
+    def interrupt_delivery(*arguments):
+        del termination.call_deferred_handler
+        signal.raise_signal(signal.SIGINT)
+        call_handler(*arguments)
+
+    def run_loop():
+        with termination.watch_loop(lambda: None, has_ranks=True):
+            termination.share_interrupt(is_pending=False)
+            for index in range(3):
+                with termination.defer_exit():
+                    boundary_indexes.append(index)
+                    termination.share_interrupt(termination.has_default_interrupt)
+                    if index == 0:
+                        termination.call_deferred_handler = interrupt_delivery
+
+    with pytest.raises(KeyboardInterrupt):
+        run_loop()
+
+    assert boundary_indexes == [0, 1]
 
 
 def leave_after_unmatched_collective(rank):

@@ -239,6 +239,8 @@ class Termination:
             call_handler()
 
     def _deliver_signals(self) -> None:
+        # A SIGINT that arrives after this line is decided by its own call of this method.
+        has_interrupt = signal.SIGINT in self._deferred_calls
         is_shared = self._is_sharded and self.has_default_interrupt
         is_unreleased = is_shared and not self._is_interrupt_released
         is_waiting = (self._is_in_step or is_unreleased) and not self._is_overdue
@@ -251,7 +253,8 @@ class Termination:
         if self._is_deferred or is_waiting:
             return
         self.call_deferred_handler()
-        self.call_deferred_handler(signal.SIGINT)
+        if has_interrupt:
+            self.call_deferred_handler(signal.SIGINT)
         if self.is_exit_due and self._is_overdue and not self._has_raised:
             self.raise_exit()
 
