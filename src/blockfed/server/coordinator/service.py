@@ -5,8 +5,8 @@ A leader gives up its term in these cases:
 - Nobody can connect to the leader, or it reaches no majority of voters: It resigns after 12 s.
 - The leader's disk blocks: Rounds continue. It resigns after 30 s, if a majority is healthy.
   `authority rotate` needs every replica's disk.
-- Only followers reach an accumulator or a persisted chunk: The leader resigns instead of giving it
-  up, at most three times in a round.
+- Only followers reach an accumulator or a persisted chunk: The leader makes such a follower its
+  successor instead of giving it up, at most three times in a round.
 """
 
 import contextlib
@@ -60,7 +60,12 @@ from blockfed.server.coordinator.state.votes import collect_votes
 from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
-from blockfed.server.metadata.leadership import Election, Leadership, LeadershipLostError
+from blockfed.server.metadata.leadership import (
+    Election,
+    Leadership,
+    LeadershipLostError,
+    LeadershipTransferError,
+)
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.leader import Backoff
@@ -218,7 +223,7 @@ class Coordinator:
         while True:
             await self.reachability.wait_until_reachable()
             leadership = await self.election.acquire_leadership(prefer_others=prefer_others)
-            prefer_others, self._has_term_started = True, False
+            prefer_others, self._has_term_started, successor = True, False, None
             try:
                 await run_until_first(
                     leadership.keep_alive(),
@@ -228,6 +233,8 @@ class Coordinator:
                 )
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
+                if isinstance(error, LeadershipTransferError):
+                    successor = error.successor
                 # etcd may be electing its own leader. This replica still holds the leader key, so
                 # it starts the next term at once; the others would wait for the leader timeout.
                 if isinstance(error, StoreUnavailableError) and not self._has_term_started:
@@ -244,6 +251,8 @@ class Coordinator:
                     context.set_closing(False)
                     context.version_signal.notify()
                     context.publish_changes(list(context.site_signals))
+            if successor:
+                await self.election.resign_leadership(successor)
 
     async def _run_term(self, leadership: Leadership) -> NoReturn:
         self._refused_workers.clear()

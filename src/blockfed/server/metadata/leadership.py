@@ -3,7 +3,8 @@
 The leader rewrites the key with every transaction, and at least twice a second. Each transaction
 compares the key's previous value, which fences a deposed leader and also orders the leader's own
 writes: a transaction with an unknown outcome cannot apply after its successor. A replica that sees
-no change for the leader timeout takes over. Clocks decide only when that happens.
+no change for the leader timeout takes over. Clocks decide only when that happens. A leader names
+a successor by writing that replica's name, which takes over at once, as it does after a restart.
 """
 
 import asyncio
@@ -40,6 +41,14 @@ logger = logging.getLogger(__name__)
 
 class LeadershipLostError(BlockfedError):
     """This term is over, and the outcome of its last write may be unknown."""
+
+
+class LeadershipTransferError(LeadershipLostError):
+    """This term must end, so that the replica `successor` leads."""
+
+    def __init__(self, message: str, successor: str) -> None:
+        super().__init__(message)
+        self.successor = successor
 
 
 class LeaderRecord(Record):
@@ -211,6 +220,7 @@ class Election:
         self._replica = replica
         self._timeout = timeout
         self._leader: str | None = None
+        self._last_epoch = 0  # that this replica has led
         self._leader_changed = Signal()
         self._takeover_lock = asyncio.Lock()
 
@@ -234,15 +244,18 @@ class Election:
         async with self._takeover_lock:
             pass
 
-    async def resign_leadership(self) -> None:
-        """Let another replica take over at once. Call this only after the last term has ended."""
+    async def resign_leadership(self, successor: str | None = None) -> None:
+        """Let `successor`, or any replica, take over at once. The last term must have ended."""
         with contextlib.suppress(StoreUnavailableError, TimeoutError):
             async with asyncio.timeout(RESIGNATION_TIMEOUT_SECONDS):
                 while value := await self._store.get(LEADER_KEY):
                     record = LeaderRecord.decode(value)
                     if record.replica != self._replica or record.is_resigned:
                         return
-                    puts = {LEADER_KEY: record.replace(is_resigned=True).encode()}
+                    record = record.replace(
+                        replica=successor or self._replica, is_resigned=successor is None
+                    )
+                    puts = {LEADER_KEY: record.encode()}
                     await self._store.transact(Transaction({LEADER_KEY: value}, puts))
 
     async def acquire_leadership(self, *, prefer_others: bool = False) -> Leadership:
@@ -272,7 +285,10 @@ class Election:
                 is_vacant = (
                     record is None
                     or record.is_resigned
-                    or (self.leader == self._replica and not prefer_others)
+                    or (
+                        record.replica == self._replica
+                        and not (prefer_others and record.epoch == self._last_epoch)
+                    )
                 )
                 if is_vacant or get_monotonic_time() - observed_at >= timeout:
                     epoch = record.epoch + 1 if record else 1
@@ -282,7 +298,7 @@ class Election:
                         result = await self._store.transact(takeover)
                     if result.succeeded:
                         logger.info("leading epoch %d", epoch)
-                        self.leader = self._replica
+                        self.leader, self._last_epoch = self._replica, epoch
                         return Leadership(self._store, new_record, self._timeout)
             except StoreUnavailableError:
                 self.leader, has_read_failed = None, True

@@ -10,6 +10,7 @@ from typing import NoReturn
 from blockfed.concurrency import get_monotonic_time
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.rounds.assignment import VOID_DELAY_SECONDS
+from blockfed.server.coordinator.workers.worker_probes import select_follower
 
 PROBE_INTERVAL_SECONDS = 10  # a lost group may return behind a failed link
 
@@ -41,4 +42,4 @@ async def _find_better_follower(context: LeaderContext) -> str | None:
     probe = context.build_worker_probe(groups[0]).replace(workers=workers, last_batch_ids={})
     followers = await context.prober.list_reached_groups(probe)
     own_names = {g.name for g in context.groups.values() if g.pool.list_responsive_members()}
-    return next((follower for follower, names in followers.items() if names > own_names), None)
+    return select_follower([follower for follower, names in followers.items() if names > own_names])

@@ -1,6 +1,7 @@
 """What a follower knows of the workers, for its own term or for a leader that cannot reach them."""
 
 import logging
+import random
 from collections.abc import Collection, Sequence
 from typing import TypeVar
 
@@ -16,7 +17,7 @@ from blockfed.protocol.replicas import (
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Request
 from blockfed.protocol.sites import ChunkIndexes
 from blockfed.protocol.workers import LIST_ACCUMULATORS, ListAccumulators, WorkerInfo
-from blockfed.server.metadata.leadership import Election, LeadershipLostError
+from blockfed.server.metadata.leadership import Election, LeadershipTransferError
 
 LISTING_TIMEOUT_SECONDS = 2
 PROBE_TIMEOUT_SECONDS = 3
@@ -26,6 +27,11 @@ MAX_RESIGNATIONS_PER_ROUND = 3  # a follower that reaches the workers may be una
 Listing = TypeVar("Listing", bound=ChunkIndexes)
 
 logger = logging.getLogger(__name__)
+
+
+def select_follower(names: Sequence[str]) -> str | None:
+    """Return a random one of `names`, because a fixed one may be unable to lead."""
+    return random.choice(names) if names else None
 
 
 class WorkerProber:
@@ -85,7 +91,7 @@ class WorkerProber:
     async def find_follower(self, probe: WorkerProbe, indexes: Collection[int]) -> str | None:
         """Return the name of a follower that finds every chunk of `indexes`."""
         replies = (await self._probe_followers(probe)).items()
-        return next((name for name, r in replies if {*r.chunk_indexes}.issuperset(indexes)), None)
+        return select_follower([n for n, r in replies if {*r.chunk_indexes}.issuperset(indexes)])
 
     async def list_reached_groups(self, probe: WorkerProbe) -> dict[str, set[str]]:
         """Return, by the name of a follower, the groups in which it reaches a worker."""
@@ -99,12 +105,13 @@ class WorkerProber:
         return {a.node: reply for a, reply in zip(self._peers, replies, strict=True) if reply}
 
     def resign_for_follower(self, follower: str, subject: str, round_number: int) -> None:
-        """End the term, unless this replica has done so too often in round `round_number`."""
+        """Make `follower` lead, unless this replica has tried too often in round `round_number`."""
         if round_number != self._resigned_round_number:
             self._resigned_round_number, self._resignation_count = round_number, 0
         if self._resignation_count < MAX_RESIGNATIONS_PER_ROUND:
             self._resignation_count += 1
-            raise LeadershipLostError(f"{follower} reaches {subject}, and this replica does not")
+            message = f"{follower} reaches {subject}, and this replica does not"
+            raise LeadershipTransferError(message, follower)
         logger.warning("%s reaches %s, but has not taken over", follower, subject)
 
     def _expire_registrations(self) -> None:
