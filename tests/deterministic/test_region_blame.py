@@ -165,6 +165,20 @@ def test_region_with_an_unrevoked_worker_is_not_forgotten(has_placement):
     run_scenario(scenario)
 
 
+def test_region_is_retired_once_its_workers_move_to_other_addresses_and_regions():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.auditor.faulty_regions.add("asia")
+        for node in list_workers(simulation, "asia"):
+            node.location, node.address = "eu", node.address.replace(port=2)
+            simulation.injector.crash_node(node, 1)
+        await asyncio.sleep(60)
+
+        assert get_context(simulation).list_worker_regions() == {"us", "eu"}
+
+    run_scenario(scenario)
+
+
 @pytest.mark.parametrize(
     ("locations", "expected_regions"),
     [({"replica-2": "africa"}, {*REGIONS, "africa"}), ({"worker-0": ""}, {*REGIONS, None})],

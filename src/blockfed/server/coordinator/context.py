@@ -160,10 +160,12 @@ class LeaderContext(LeaderTerm):
         if name in list_recorded_groups(self.state_store.state):
             return False
         # Not node names, which the workers of several groups may share.
-        live_addresses = {member.info.address for member in self.list_members() if member.report}
+        live_workers = [member.info for member in self.list_members() if member.report]
+        live_addresses = {worker.address for worker in live_workers}
+        departed_ids = {*revoked_ids, *(worker.credential_id for worker in live_workers)}
         has_sums = name in self.state_store.round.last_batch_ids
         return not (group.is_active or group.pool.members or has_sums) and all(
-            worker.credential_id in revoked_ids or worker.address in live_addresses
+            worker.credential_id in departed_ids or worker.address in live_addresses
             for worker in self.state_store.placements[name].workers
         )
 

@@ -10,11 +10,20 @@ MAX_ADDRESSES_PER_CREDENTIAL = 8  # in one group, whose workers may change their
 
 
 def record_workers(state: ClusterState, workers: Iterable[WorkerInfo]) -> ClusterState:
-    """Return `state` with the running `workers`. An entry ends with a revocation or a move."""
+    """Return `state` with the running `workers`. An entry ends with a revocation or a move.
+
+    A credential belongs to one machine, which has moved if it runs only in another group.
+    """
     if state.feature_level < 5:
         return state
     running = dict(sorted((str(w.address), (w.group_name, w.credential_id)) for w in workers))
-    absent = {a: entry for a, entry in state.worker_groups.items() if a not in running}
+    running_entries = set(running.values())
+    running_ids = {credential_id for _, credential_id in running_entries}
+    absent = {
+        address: entry
+        for address, entry in state.worker_groups.items()
+        if address not in running and (entry in running_entries or entry[1] not in running_ids)
+    }
     addresses_by_entry = defaultdict(list)
     for address, entry in (absent | running).items():
         addresses_by_entry[entry].append(address)
