@@ -31,7 +31,7 @@ These options were rejected on paper:
 also another block's K-th contributor, so two sites lost their training of that block. The side that keeps the most blocks at K now stays, before the age of the bases counts.
 One site can therefore wait in several rounds, up to `max_staleness`. If each side that can wait is needed by another block, one of those blocks is held.
 
-**Cost.** In a round with a conflict, one group resends, and the round is extended for it by up to 120 s. The deferred site's next update waits for that outcome.
+**Cost.** In a round with a conflict, one group resends, and the round is [extended](bug-slow-resend.md) for it. The deferred site's next update waits for that outcome.
 Restricted sites no longer spread over subgroups. If both sides are at `max_staleness`, a deferral would end an accepted update, so **the block is still held**.
 
 Four later runs of 12 sites under faults had nine such holds in 246 versions. In each, the block's parameters had at most K contributors, so the others could not have

@@ -22,17 +22,20 @@ LAYOUT = Layout(build_schema(parse_config(CONFIG), HEADERS))
 TWO_BLOCK_CONFIG = CONFIG.replace("*", "lower") + '\n[[blocks]]\nname = "head"\ntensors = ["upper"]'
 
 
-def seal_updates(sites, frozen_tensors=None, max_staleness=12, layout=LAYOUT, blocks_by_site=None):
+def seal_updates(
+    sites, frozen_tensors=None, max_staleness=12, layout=LAYOUT, blocks_by_site=None, ages=None
+):
     """Accept `sites` with K = 3. "eu-0" uploads to eu, and "eu-0!" allows no other region."""
     entries = dict.fromkeys(layout.blocks, BlockEntry(revision=0, contributor_count=0, chunks=()))
     open_round = OpenRound(layout, VersionRecord.build(None, "0" * 64, entries, Ledger(), 0))
+    open_round.number = 13
     for index, site in enumerate(sites.split()):
         region, frozen_name = site.partition("-")[0], (frozen_tensors or {}).get(site)
         blocks = (blocks_by_site or {}).get(site, ["trunk"])
         update = AcceptedUpdate(
             site=site,
             update_id="0" * 32,
-            base_version=0,
+            base_version=12 - (ages or {}).get(site, 0),
             example_counts=dict.fromkeys(blocks, 10),
             weight_factor=1,
             norms=dict.fromkeys(blocks, 1),
@@ -112,6 +115,13 @@ def test_deferral_leaves_no_other_block_below_k(conflicting_sites):
     sealed = seal_updates(sites, layout=layout, blocks_by_site=blocks_by_site)
 
     assert select_deferred_sites(sealed, REGIONS) == {"asia-0!"}
+
+
+@pytest.mark.parametrize(("age", "expected_sites"), [(11, {"asia-0!"}), (12, {"us-0!"})])
+def test_deferral_avoids_a_group_with_a_member_at_max_staleness(age, expected_sites):
+    sealed = seal_updates("eu-0 eu-1 eu-2 asia-1 us-0! asia-0!", ages={"asia-1": age})
+
+    assert select_deferred_sites(sealed, REGIONS) == expected_sites
 
 
 def test_no_update_is_deferred_until_it_is_stale():

@@ -244,6 +244,7 @@ class RoundScheduler:
             is_paused=is_paused,
             is_complete=is_complete,
             has_returning_member=self._has_returning_member(now),
+            has_required_resend=partial(self._has_required_resend, now),
         )
 
     def _list_missing_members(self) -> list[str]:
@@ -271,6 +272,27 @@ class RoundScheduler:
                 if source and open_round.has_sealed_update(site, source.declaration):
                     return True
         return False
+
+    def _has_required_resend(self, now: float) -> bool:
+        """Return whether a voided update that must count in the open round is being resent.
+
+        It must if it would be stale in the next round, or if a deferral has voided its group.
+        """
+        context, open_round = self._context, self._context.state_store.round
+        timeout = context.federation.cluster.upload_stall_seconds
+        settings = context.state_store.state.settings
+        return any(
+            update.upload
+            and now - update.upload.active_at < timeout
+            and (
+                (open_round.deferred_sites and acceptance.round_number == open_round.number)
+                or not open_round.can_wait(acceptance.update.base_version, settings)
+            )
+            and not (
+                open_round.is_deferred(update.site) or context.schedule.is_excused(update.site)
+            )
+            for update, acceptance in context.updates.voided.items()
+        )
 
     async def _extend_model(self, actor: Peer, request: ExtendRequest) -> None:
         await self._prefetcher.cancel_vote()

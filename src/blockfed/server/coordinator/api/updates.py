@@ -61,10 +61,11 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
 
 
 def _stop_awaiting_site(context: LeaderContext, site: str) -> None:
-    """End the round's extension for a site that has withdrawn each of its voided updates."""
+    """End the round's extension for a refused site that has no other update to resend."""
     store = context.state_store
     if (
-        any(update.site == site and update.is_withdrawn for update in store.updates.voided)
+        context.schedule.is_awaited(site)
+        and site not in store.updates.uploads_by_site
         and not store.round.is_sealed
         and site not in store.list_awaited_sites()
     ):

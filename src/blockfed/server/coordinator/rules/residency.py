@@ -59,7 +59,8 @@ def _resolve_conflict(
     """Return the best subset of `members` with which `chunk` advances, if the others can wait.
 
     The most blocks keep their K contributors, because a held block loses its sites' training. Then
-    the newest bases wait, so that sites take turns. Then the fewest updates do, then the last ones.
+    no voided group has a member at `max_staleness`. Then the newest bases wait, so that sites take
+    turns. Then the fewest updates do, then the last ones.
     """
     open_round, chunk_mask, options = sealed.round, _build_chunk_masks(sealed)[chunk.index], []
     section = chunk.block, chunk.is_parameter_of([chunk.block])
@@ -73,9 +74,17 @@ def _resolve_conflict(
             for site in sites:
                 del remaining[site]
         sections = _list_sections_with_quorum(sealed, remaining)
-        base_number = min(m.update.base_version for s, m in members.items() if s not in remaining)
+        deferred = [member for site, member in members.items() if site not in remaining]
+        base_number = min(member.update.base_version for member in deferred)
         if section in sections and open_round.can_wait(base_number, sealed.settings):
-            rank = len(sections), base_number, len(remaining), [s in remaining for s in members]
+            group_names = {member.group_name for member in deferred}
+            can_all_wait = all(
+                open_round.can_wait(member.update.base_version, sealed.settings)
+                for member in members.values()
+                if member.group_name in group_names
+            )
+            order = [site in remaining for site in members]
+            rank = len(sections), can_all_wait, base_number, len(remaining), order
             options.append((rank, remaining))
     return max(options, key=lambda option: option[0])[1] if options else None
 

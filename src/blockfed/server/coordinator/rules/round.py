@@ -112,6 +112,11 @@ class OpenRound:
             if member.allowed_regions
         )
 
+    def is_deferred(self, site: str) -> bool:
+        """Return whether the pending update of `site` must wait for the next round."""
+        upload = self.table.uploads_by_site.get(site)
+        return site in self.deferred_sites or bool(upload and not self.can_accept_upload(upload))
+
     def append_batch(self, batch: BatchRecord, sites: Mapping[str, SiteRecord]) -> None:
         self.batch_count += 1
         if batch.sealed_sections:

@@ -1,7 +1,7 @@
 """Decides when the open round closes. Pure, with monotonic time as an input."""
 
 from collections import Counter
-from collections.abc import Collection, Container, Iterable, Sequence
+from collections.abc import Callable, Collection, Container, Iterable, Sequence
 from typing import Literal
 
 from blockfed.server.coordinator.records import MIN_ROUND_FRACTION
@@ -56,6 +56,9 @@ class Schedule:
         """Stop waiting for every site that is not in `sites`."""
         self._awaited_until = {s: until for s, until in self._awaited_until.items() if s in sites}
 
+    def is_awaited(self, site: str) -> bool:
+        return site in self._awaited_until
+
     def restart_extension(self, cause: Literal["void", "mask_outage"] = "void") -> None:
         """Grant a whole extension again, because `cause` has undone or blocked the resends."""
         self._restart_counts[cause] += 1
@@ -70,10 +73,12 @@ class Schedule:
         is_paused: bool,
         is_complete: bool,
         has_returning_member: bool = False,
+        has_required_resend: Callable[[], bool] = lambda: False,
     ) -> float | None:
         """Return the time by which an upload must be complete, or None while the round is open.
 
         `has_returning_member` extends it for up to a duration: a sealed update has no later round.
+        So does `has_required_resend`, which is called only if the round would close otherwise.
         """
         is_due = self.is_close_requested or (
             not is_paused and (is_complete or now >= self.deadline)
@@ -87,7 +92,8 @@ class Schedule:
                 for site, until in self._awaited_until.items()
             )
             start = self.due_at if self._member_wait_start is None else self._member_wait_start
-            is_extended |= has_returning_member and now < start + self._duration_seconds
+            if not is_extended and now < start + self._duration_seconds:
+                is_extended = has_returning_member or has_required_resend()
             self._cutoff = None if is_extended else now
         return self._cutoff
 

@@ -38,10 +38,16 @@ def get_finish_reason(store: StateStore) -> str | None:
 
 
 def is_transition_due(store: StateStore) -> bool:
-    """Return whether the open round must close now, to finish or to resume the study."""
+    """Return whether the open round must close now, to finish or to resume the study.
+
+    It also closes if the finish awaits only updates that no earlier round than the next can accept.
+    """
     if store.round.parent.manifest.finish_reason:
         return not store.state.finish_reason
-    return bool(get_finish_reason(store)) and not store.list_awaited_sites()
+    return bool(get_finish_reason(store)) and all(
+        site in store.round.updates or store.round.is_deferred(site)
+        for site in store.list_awaited_sites()
+    )
 
 
 async def select_finish_reason(store: StateStore, round_count: int) -> str | None:
