@@ -136,7 +136,7 @@ async def _serve_replica(
         await run_until_first(
             *services,
             revocations.run(),
-            maintain_etcd_copies(data_directory, store, replica.is_etcd_current),
+            maintain_etcd_copies(data_directory, store, replica.get_current_number),
             secrets.run(),
             keep_reporting_renewals(leader, [directory, etcd_credentials_directory]),
             follow_authorities(renewers[0], get_announcement),

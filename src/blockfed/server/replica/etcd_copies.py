@@ -15,6 +15,8 @@ from typing import NoReturn
 from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Digest, Record, compute_digest
+from blockfed.protocol.budget import Charges
+from blockfed.protocol.statistics import SiteStatistics
 from blockfed.server.coordinator.records import (
     ACTION_PREFIX,
     BUDGET_PREFIX,
@@ -47,26 +49,35 @@ def read_prefix_copy(data_directory: Path, prefix: str) -> dict[str, str] | None
 
 
 async def maintain_etcd_copies(
-    data_directory: Path, store: MetadataStore, is_etcd_current: Callable[[], bool]
+    data_directory: Path, store: MetadataStore, get_latest_number: Callable[[], int | None]
 ) -> NoReturn:
-    """An empty or outdated etcd does not replace the copies."""
-    maintain_copy = partial(_maintain_copy, data_directory, store, is_etcd_current)
+    """`get_latest_number` returns None while etcd is known to be empty or outdated."""
+    maintain_copy = partial(_maintain_copy, data_directory, store, get_latest_number)
     await run_until_first(*map(maintain_copy, COPIED_PREFIXES))
 
 
 async def _maintain_copy(
-    data_directory: Path, store: MetadataStore, is_etcd_current: Callable[[], bool], prefix: str
+    data_directory: Path,
+    store: MetadataStore,
+    get_latest_number: Callable[[], int | None],
+    prefix: str,
 ) -> NoReturn:
-    path, stored_values = _get_path(data_directory, prefix), None
+    path = _get_path(data_directory, prefix)
+    copied_values = await asyncio.to_thread(read_prefix_copy, data_directory, prefix)
+    stored_values = (
+        None if copied_values is None else {k: v.encode() for k, v in copied_values.items()}
+    )
     while True:
         seconds = MIN_INTERVAL_SECONDS
         try:
-            if is_etcd_current():
+            if get_latest_number() is not None:
                 values = await store.get_prefix(prefix)
                 seconds = max(seconds, sum(map(len, values.values())) / MAX_BYTES_PER_SECOND)
-                if values != stored_values and is_etcd_current():
-                    await asyncio.to_thread(_write_copy, path, values)
-                    stored_values = values
+                if values != stored_values and (number := get_latest_number()) is not None:
+                    values = values | _select_lost_values(stored_values or {}, values, number)
+                    if values != stored_values:
+                        await asyncio.to_thread(_write_copy, path, values)
+                        stored_values = values
         except StoreUnavailableError:
             pass
         except OSError as error:
@@ -76,6 +87,31 @@ async def _maintain_copy(
             stored_values = None
             seconds = max(seconds, RETRY_SECONDS)
         await asyncio.sleep(seconds)
+
+
+def _select_lost_values(
+    stored_values: dict[str, bytes], values: dict[str, bytes], latest_number: int
+) -> dict[str, bytes]:
+    """Return what must outlast etcd's `values`, which may come from an old snapshot of etcd.
+
+    Only a commit deletes a key: those of the round before `latest_number`.
+    """
+    lost_values = {}
+    for key, old in stored_values.items():
+        if (new := values.get(key)) == old:
+            continue
+        if key.startswith((ACTION_PREFIX, EVALUATION_PREFIX)):
+            if new is None and int(key.split("/")[1]) >= latest_number:
+                lost_values[key] = old
+        elif new is None:
+            lost_values[key] = old
+        elif key.startswith(BUDGET_PREFIX):
+            merged = Charges.decode(old).merge_charges(charges := Charges.decode(new))
+            if merged != charges:
+                lost_values[key] = merged.encode()
+        elif SiteStatistics.decode(old).reported_at > SiteStatistics.decode(new).reported_at:
+            lost_values[key] = old
+    return lost_values
 
 
 def _write_copy(path: Path, values: dict[str, bytes]) -> None:

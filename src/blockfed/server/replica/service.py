@@ -444,10 +444,11 @@ class Replica:
         evidence = self._witnesses.disk_evidence
         return bool(self.coordinator.find_loss()) or evidence.blocking_witness is not None
 
-    def is_etcd_current(self) -> bool:
-        """Return whether etcd has a state, which neither this disk nor a witness contradicts."""
-        state = self.state
-        return bool(state and not self._find_version_above(state) and not self.has_lost_data())
+    def get_current_number(self) -> int | None:
+        """Return etcd's latest version, unless this disk or a witness contradicts its state."""
+        if (state := self.state) is None or self._find_version_above(state) or self.has_lost_data():
+            return None
+        return state.latest.number
 
     def get_status(self) -> ReplicaStatus:
         disk_alert = self.disk.find_alert()

@@ -1,0 +1,77 @@
+"""A replica's copies of etcd outlast etcd's return to an old snapshot of the same version."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from blockfed.concurrency import run_until_first
+from blockfed.protocol.budget import Charge, Charges, Mechanism
+from blockfed.protocol.statistics import SiteStatistics
+from blockfed.server.replica import etcd_copies
+
+
+def build_charges(step_count):
+    mechanism = Mechanism(noise_multiplier=1, sample_rate=0.1)
+    return Charges(jobs={"0" * 16: Charge(mechanism=mechanism, step_count=step_count)}).encode()
+
+
+def build_statistics(reported_at):
+    fields = {"example_counts": {}, "credential_id": "id", "reported_at": reported_at}
+    return SiteStatistics(**fields).encode()
+
+
+OLD_VALUES = {
+    "actions/5/0": b"first",
+    "budgets/a": build_charges(1),
+    "statistics/a": build_statistics(1),
+}
+NEW_VALUES = {
+    "actions/5/0": b"first",
+    "actions/6/1": b"second",
+    "evaluations/6/a/5/0": b"report",
+    "budgets/a": build_charges(2),
+    "budgets/b": build_charges(1),
+    "statistics/a": build_statistics(2),
+    "statistics/b": build_statistics(2),
+}
+
+
+@pytest.fixture
+def run_replica(tmp_path, monkeypatch):
+    """Returns the copies after a new process has polled each prefix of `values`."""
+
+    def run_replica(values, latest_number):
+        polled_prefixes = []
+
+        async def get_prefix(prefix):
+            polled_prefixes.append(prefix)
+            return {key: value for key, value in values.items() if key.startswith(prefix)}
+
+        async def wait_for_second_polls():
+            while min(map(polled_prefixes.count, etcd_copies.COPIED_PREFIXES)) < 2:
+                await asyncio.sleep(0.01)
+
+        store = SimpleNamespace(get_prefix=get_prefix)
+        copying = etcd_copies.maintain_etcd_copies(tmp_path, store, lambda: latest_number)
+        asyncio.run(run_until_first(copying, wait_for_second_polls()))
+        copies = (etcd_copies.read_prefix_copy(tmp_path, p) for p in etcd_copies.COPIED_PREFIXES)
+        return {key: text.encode() for copy in copies for key, text in copy.items()}
+
+    monkeypatch.setattr(etcd_copies, "MIN_INTERVAL_SECONDS", 0.01)
+    return run_replica
+
+
+@pytest.mark.parametrize("outdated_values", [OLD_VALUES, {}], ids=["old snapshot", "deleted keys"])
+def test_outdated_etcd_removes_nothing_from_the_copies(run_replica, outdated_values):
+    assert run_replica(OLD_VALUES, 5) == OLD_VALUES
+    assert run_replica(NEW_VALUES, 5) == NEW_VALUES
+
+    assert run_replica(outdated_values, 5) == NEW_VALUES
+
+
+def test_commit_removes_the_entries_of_the_previous_round(run_replica):
+    run_replica(NEW_VALUES, 5)
+    values = {key: value for key, value in NEW_VALUES.items() if key != "actions/5/0"}
+
+    assert run_replica(values, 6) == values
