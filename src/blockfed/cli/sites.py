@@ -27,6 +27,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.operator.invitation import check_valid_days, invite_sites, is_invitation_expired
 from blockfed.operator.operator import Operator
+from blockfed.operator.revocation import list_revoked_names, remove_revoked_name
 from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities, read_roster
 from blockfed.protocol.membership import Registry, SiteRecord, SiteState
 from blockfed.storage.files import create_directory, write_file_durably
@@ -72,6 +73,7 @@ def create_invitations(
         if roster:
             names = [site.name for site in registry.sites]
             entries = _select_new_entries(read_roster(roster, registry.modalities, names), registry)
+            entries = _remove_revoked_entries(entries, list_revoked_names(directory))
         else:
             entry = _build_single_entry(str(name), modalities, weight_multiplier, registry)
             entries = [entry.replace(is_read_only=bool(is_read_only))]
@@ -92,6 +94,7 @@ def create_invitations(
                     "a roster skips them; run `blockfed site invite NAME` for each"
                 ) from None
             paths[site] = path
+            remove_revoked_name(directory, site)
     if as_json:
         print_json(paths)
     elif paths:
@@ -190,6 +193,14 @@ def _select_new_entries(entries: Sequence[RosterEntry], registry: Registry) -> l
         if note:
             print(f"The new token of {site.name} keeps its settings{note}.", file=sys.stderr)
     return new_entries
+
+
+def _remove_revoked_entries(entries: Sequence[RosterEntry], names: set[str]) -> list[RosterEntry]:
+    """After a restore, the registry may not show that the sites `names` are revoked."""
+    for name in (entry.name for entry in entries if entry.name in names):
+        remedy = f"to readmit it, run `blockfed site invite {name}`"
+        print(f"Skipped {name}, which this directory has revoked; {remedy}.", file=sys.stderr)
+    return [entry for entry in entries if entry.name not in names]
 
 
 def _format_row(site: SiteRecord) -> tuple[str, ...]:

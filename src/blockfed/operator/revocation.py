@@ -1,6 +1,7 @@
 """Revokes sites, and records that in the operator's directory."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
 from blockfed.client.revocations import record_revocations
 from blockfed.errors import ConfigurationError
@@ -17,6 +18,19 @@ from blockfed.protocol.membership import (
     SiteNames,
     SiteState,
 )
+from blockfed.storage.files import create_directory, sync_directory
+
+# An empty file for each revoked name, because a restore can lose the site's credential ID.
+REVOKED_SITES_DIRECTORY_NAME = "revoked-sites"
+
+
+def list_revoked_names(directory: Path) -> set[str]:
+    """Return the sites that the operator's `directory` has revoked, and not invited since."""
+    return {path.name for path in directory.glob(f"{REVOKED_SITES_DIRECTORY_NAME}/*")}
+
+
+def remove_revoked_name(directory: Path, name: str) -> None:
+    (directory / REVOKED_SITES_DIRECTORY_NAME / name).unlink(missing_ok=True)
 
 
 def revoke_sites(
@@ -37,6 +51,10 @@ def revoke_sites(
     sites = operator.get_registry(timeout).sites
     revoked_sites = (site for site in sites if site.state is SiteState.REVOKED)
     record_revocations(operator.directory, (site.credential_id for site in revoked_sites))
+    marker_directory = create_directory(operator.directory / REVOKED_SITES_DIRECTORY_NAME)
+    for name in names:
+        (marker_directory / name).touch()
+    sync_directory(marker_directory)
     resending_sites = {name for result in results for name in result.resending_sites}
     return RevocationResult(
         is_update_dropped=any(result.is_update_dropped for result in results),

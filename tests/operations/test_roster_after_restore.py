@@ -1,0 +1,29 @@
+"""A roster readmits no revoked site, even if a restore has lost its credential."""
+
+import json
+
+from blockfed.server.cluster.backup import write_backup
+from tests.control.harness import create_cluster, run_command
+from tests.control.test_restore import TIMEOUT, move_data_aside, restore_cluster
+
+
+def test_roster_skips_the_sites_that_were_revoked_after_the_backup(tmp_path):
+    def invite_sites(*arguments):
+        options = "--json", "--output", tmp_path / "tokens"
+        return set(json.loads(run_command(cluster, "site", "invite", *arguments, *options)))
+
+    (roster := tmp_path / "sites.csv").write_text(
+        "name,modalities\nearly,xray\nlate,xray\nreadmitted,xray\n"
+    )
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        invite_sites("early", "-m", "xray")
+        write_backup(cluster.operator, tmp_path / "backup", TIMEOUT)
+        invite_sites("early", "-m", "xray")  # a new token has a new credential ID
+        invite_sites("--roster", roster)
+        cluster.operator.revoke_sites(["early", "late", "readmitted"], TIMEOUT)
+        invite_sites("readmitted", "-m", "xray")
+        move_data_aside(cluster, tmp_path / "lost")
+        restore_cluster(cluster, 5)
+
+        assert invite_sites("--roster", roster) == {"readmitted"}
+        assert invite_sites("late", "-m", "xray") == {"late"}
