@@ -16,7 +16,7 @@
 | Refusals reveal the median norm. | `test_bad_sites.py` | [An honest norm of 910 medians, and a 1,000-fold fault](bug-probed-norm-limit.md) |
 | After a crash, a mask node waits for the absent one. | `test_availability.py` | [A current disk, and a copy from before a commit with the absent node](bug-mask-node-restart-beside-absent-one.md) |
 | A lost or revoked member of a sealed round holds its blocks. | `test_masked_sums.py` | [A lost update, and an operator that claims its loss](review-masking.md#a-lost-or-revoked-member) |
-| A float32 step onto its own 16-bit cast is not sent. | The same | [A step, and a frozen 16-bit tensor](bug-rounding-as-training.md) |
+| A float32 step onto its own 16-bit cast is not sent. | `test_residual_errors.py` | [A step, and a frozen 16-bit tensor](bug-rounding-as-training.md) |
 
 ## A fix exists, at a cost that was not accepted
 

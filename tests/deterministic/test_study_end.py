@@ -5,7 +5,9 @@ from unittest import mock
 
 import pytest
 
+from blockfed.model.site_comparison import VersionComparer
 from blockfed.protocol.study import SET_FINISHED, FinishRequest
+from blockfed.server.coordinator.state import stopping
 from blockfed.server.coordinator.state.state_store import StateStore
 from tests.deterministic.steering import run_steering_schedule, set_finished
 from tests.deterministic.test_accepted_updates import void_round
@@ -94,3 +96,15 @@ def test_outdated_best_versions_are_detected():
         assert any(
             "the best version" in "".join(run_steering_schedule(n).failures) for n in range(8)
         )
+
+
+def test_comparison_of_means_is_detected():
+    with mock.patch.object(VersionComparer, "_compute_common_gain", return_value=None):
+        assert any(
+            "the best version" in "".join(run_steering_schedule(n).failures) for n in range(8)
+        )
+
+
+def test_missed_plateau_is_detected():
+    with mock.patch.object(stopping, "_has_plateau", mock.AsyncMock(return_value=False)):
+        assert any("on a plateau" in "".join(run_steering_schedule(n).failures) for n in range(8))

@@ -24,6 +24,7 @@ from blockfed.server.deployment import nodes
 from blockfed.server.deployment.nodes import get_listen_host
 from blockfed.server.monitoring.logs import configure_logging
 from blockfed.storage.records import read_record
+from blockfed.transport.runtime import use_single_arena
 
 MAX_LOCAL_WORKER_COUNT = 8
 
@@ -104,6 +105,7 @@ def start_replica(
     node_directory: NodeArgument, data_directory: DataOption = None, region: RegionOption = None
 ) -> None:
     """Run one replica, with its etcd member."""
+    use_single_arena()
     configure_logging(node_directory.name)
     run_replica(node_directory, data_directory, region)
 

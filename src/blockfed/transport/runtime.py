@@ -33,11 +33,18 @@ def tune_process(
     libc = ctypes.CDLL(None)
     if hasattr(libc, "mallopt") and hasattr(mmap, "MADV_HUGEPAGE"):
         _reserve_heap(libc, BASE_HEAP_BYTES + payload_bytes, resident_bytes)
-        if is_replica:  # its threads then use that heap, whose huge pages make direct I/O cheaper
-            libc.mallopt(M_ARENA_MAX, 1)
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with contextlib.suppress(ValueError):  # macOS refuses an unlimited soft limit
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def use_single_arena() -> None:
+    """Make every thread of a replica use the main heap. Call this before the first one starts.
+
+    Its huge pages make direct I/O cheaper, and a further arena would keep its own peak resident.
+    """
+    if hasattr(libc := ctypes.CDLL(None), "mallopt"):
+        libc.mallopt(M_ARENA_MAX, 1)
 
 
 def _reserve_heap(libc: ctypes.CDLL, size: int, resident_bytes: int) -> None:

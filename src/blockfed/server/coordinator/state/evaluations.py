@@ -311,8 +311,8 @@ class EvaluationHistory:
             [exclusion for exclusion in changes.exclusions if exclusion.has_version(number)],
             state.settings.stopping.metric,
         )
-        cached = self._results.get(number)
-        cached = cached if cached and cached.inputs == inputs else None
+        previous = self._results.get(number)
+        cached = previous if previous and previous.inputs == inputs else None
         if cached and cached.is_final:
             return cached
         is_final = changes.is_final(number, latest.manifest.number)
@@ -339,7 +339,9 @@ class EvaluationHistory:
                 if packed and not cached:  # a revocation changes every version at once
                     await asyncio.sleep(0)
                 reports += (report.unpack_report() for report in packed)
-                result = _Result(inputs, *_summarize_variants(reports, inputs), count, is_final)
+                reusable = previous if previous and previous.value_count == count else None
+                variants = _summarize_variants(reports, inputs, reusable)
+                result = _Result(inputs, *variants, count, is_final)
         return result
 
     async def _find_summary_ledger(self, number: int, latest: VersionRecord) -> int | None:
@@ -401,11 +403,19 @@ def _add_record(
 
 
 def _summarize_variants(
-    reports: Sequence[EvaluationReport], inputs: _SummaryInputs
+    reports: Sequence[EvaluationReport], inputs: _SummaryInputs, previous: _Result | None
 ) -> tuple[Summaries, Summaries]:
-    """Return the means without the revoked sites and the excluded values, and with them."""
+    """Return the means without the revoked sites and the excluded values, and with them.
+
+    `previous` has the same reports. A copy of its unfiltered means would take 0.5 MB at 400 sites.
+    """
     ratio, metric = inputs.max_count_ratio, inputs.stopping_metric
-    unfiltered = summarize_reports(reports, ratio, (), metric)
+    if previous and inputs == previous.inputs._replace(
+        revoked_sites=inputs.revoked_sites, exclusions=inputs.exclusions
+    ):
+        unfiltered = previous.unfiltered_summaries
+    else:
+        unfiltered = summarize_reports(reports, ratio, (), metric)
     if not inputs.exclusions and inputs.revoked_sites.isdisjoint(r.site for r in reports):
         return unfiltered, unfiltered
     included = remove_excluded_values(reports, inputs.exclusions)
