@@ -12,6 +12,7 @@ A terminal's Ctrl-C also ends a `DataLoader`'s workers, so an exception while it
 
 **What that run found next.** The owner's Ctrl-C became a `BlockfedError` on the other ranks, which now raise `KeyboardInterrupt` too. And with another seed, one rank still raised alone, at the end of `finish_step`.
 The only cause found is a signal between `_deliver_signals`' decision and its call of the handler, which `test_sigint_during_the_delivery_of_signals_waits_for_the_other_ranks` reproduces.
+Ctrl-C also has to wait in a job's first step, whose restore of held blocks has a collective (`test_sigint_before_the_first_step_raises_on_every_rank`).
 
 **Still open.** A rank that leaves by `sys.exit`, by a handler that raises, or by a signal that no boundary follows within 10 s, can leave another in a collective.
 
@@ -26,7 +27,8 @@ The only cause found is a signal between `_deliver_signals`' decision and its ca
 **Rejected by reasoning.** Calling a program's own handler on a rank without the signal could run it twice, so only Python's default handler is shared.
 
 **Cost.** Under FSDP2, one reduction of an integer through the host in each step. On two CPU ranks of a loaded machine, the median `finish_step` of a tiny model took 2.6, 1.8 and 1.9 ms, against 1.4, 1.0 and 1.3 ms
-with 0.4.0, alternately; that includes this release's copy of the private shards. Without a boundary, Ctrl-C takes effect after 10 s instead of at once. The Lightning fix replaces a private method.
+with 0.4.0, alternately; that includes this release's copy of the private shards. Without a boundary, Ctrl-C takes effect after 10 s instead of at once, and Python prints and ignores it if `break` leaves `join_federation` first. The Lightning fix replaces a private method.
 
 **The benchmark's oracle** accepted every ignored `KeyboardInterrupt`, but failed to parse a traceback with an empty line. It now accepts one on each rank, only in a job that got a second Ctrl-C,
 and only without a frame of blockfed, as in PyTorch's exit handlers.
+With seed 9311 it reported the documented error of a rank that waits in `submit` for one that has ended alone. It now accepts that message there, as it does Gloo's error in a step.

@@ -205,6 +205,23 @@ def test_sigint_between_boundaries_keeps_the_steps_of_every_shard(federation, tm
     assert federation.fetch_values("common", 1) == [1.5]
 
 
+def interrupt_first_step(rank, site_directory):
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with enter_loop("rounds", model := build_sharded_model(), site_directory) as finish_step:
+        if rank == 0:
+            signal.raise_signal(signal.SIGINT)
+        with pytest.raises(KeyboardInterrupt):
+            train_shards(model, finish_step, 2)
+
+
+def test_sigint_before_the_first_step_raises_on_every_rank(federation, tmp_path):
+    arguments = interrupt_first_step, tmp_path, federation.enroll_site()
+
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    assert count_saved_steps(arguments[-1]) == [1, 1]
+
+
 @pytest.mark.usefixtures("signal_handlers")
 def test_sigint_during_the_delivery_of_signals_waits_for_the_other_ranks():
     call_handler, boundary_indexes = termination.call_deferred_handler, []

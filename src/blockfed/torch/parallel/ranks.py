@@ -85,6 +85,7 @@ class RankGroup:
         if self._recorder:
             scope = self.run_on_owner(lambda: cast(BlockSelector, self._selector).scope)
             self._recorder.start_record(scope)
+        self.share_interrupt()  # so that Ctrl-C also waits in the first step
 
     def close(self) -> None:
         if self._recorder:
