@@ -201,6 +201,26 @@ def test_restore_names_a_setting_that_needs_a_lost_one(incident, caplog):
     assert any("is lost" in line and "stopping.max_rounds" in line for line in caplog.messages)
 
 
+def test_restore_names_a_rollback_only_if_its_version_is_lost(tmp_path, caplog):
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        operator, backup = cluster.operator, tmp_path / "backup"
+        write_backup(operator, backup, TIMEOUT)
+        cluster.close_round()
+        number = operator.roll_back(0, TIMEOUT)
+        wait_for_etcd_copies(cluster)
+        copy_path = cluster.replicas[0].data_directory / "actions.json"
+        wait_until(lambda: "rollback" in copy_path.read_text())
+        survivor = move_data_aside(cluster, tmp_path / "survivor")
+    federation = read_record(cluster.replicas[0].directory / "federation.json", Federation)
+
+    restore_backup(backup, federation, tmp_path / "complete", number, survivor)
+    assert "rollback" not in caplog.text
+
+    next(survivor.glob(f"versions/{number:08}-*")).unlink()
+    restore_backup(backup, federation, tmp_path / "incomplete", number, survivor)
+    assert "`version rollback` by operator/operator is lost" in caplog.text
+
+
 def test_restore_names_a_version_that_the_survivor_only_voted_for(incident, caplog):
     path = next(incident.survivor.glob("versions/00000006-*"))
     path.rename(incident.survivor / "candidates" / path.name)

@@ -37,9 +37,11 @@ from blockfed.server.coordinator.state.settings import apply_change
 REVOKING_COMMANDS = frozenset(
     {RENEWAL_COMMAND, "site revoke", "node revoke", "operator revoke", "revocations repeat"}
 )
-# The manifests have their effect, or they have none on a cluster that starts paused.
+# Each commits a version, so one that no restored ledger has is lost.
+VERSION_COMMANDS = frozenset({EXTEND_COMMAND, "version rollback"})
+# They have no effect on a cluster that starts paused.
 IGNORED_COMMANDS = frozenset(
-    {"round pause", "round resume", "round close", "version rollback", "certificate self-renew"}
+    {"round pause", "round resume", "round close", "certificate self-renew"}
     | {"operator refresh"}  # the operator's next command repeats it
 )
 MAX_REPORTED_CHARACTERS = 500  # of one action's arguments
@@ -66,7 +68,8 @@ class ActionReplay:
                 continue
             # Each attempt of `model extend` is logged, but its settings apply only at its commit.
             attempts = [a for a in record.ledger.actions if a.command == EXTEND_COMMAND]
-            self.repeat_actions(a for a in record.ledger.actions if a.command != EXTEND_COMMAND)
+            actions = record.ledger.actions
+            self.repeat_actions(a for a in actions if a.command not in VERSION_COMMANDS)
             if record.manifest.new_extension and attempts:
                 values: Any = attempts[-1].arguments["values"]
                 self.state = apply_change(self._layout, self.state, values)
