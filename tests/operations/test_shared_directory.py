@@ -150,3 +150,17 @@ def test_job_follows_the_addresses_in_its_directory(cluster):
             write_record(path, connection)
 
             assert client.fetch_version(timeout=TIMEOUT_SECONDS).number == 0
+
+
+def test_dashboard_renews_a_viewer_in_a_rotation(cluster, tmp_path):
+    directory, operator = tmp_path / "viewer", cluster.operator
+    operator.add_operator("viewer", directory, timeout=TIMEOUT_SECONDS)
+    operator.rotate_authority(TIMEOUT_SECONDS)
+    assert operator.get_authority_status(60).outdated_operators
+
+    command = build_command("dashboard", "-d", directory)
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as dashboard:
+        try:
+            wait_until(lambda: not operator.get_authority_status(60).outdated_operators, 60)
+        finally:
+            dashboard.kill()

@@ -54,7 +54,8 @@ def show_dashboard(
                 watch_directory(network.credentials, lambda c: forwarder.move_replicas(c.replicas)),
             )
 
-    asyncio.run(serve_dashboard())
+    with Operator(directory):  # renews the certificate, and stores announced addresses
+        asyncio.run(serve_dashboard())
 
 
 def configure_prometheus(
