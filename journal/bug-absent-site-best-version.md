@@ -75,6 +75,17 @@ The common sites alone select the version that a failing site happened to skip. 
 earned, and by reasoning the mean of both ends revives a repaired site's failure. The chosen rule equals the previous one within the noise, without its cases for a first and a further absence.
 Its price: `[70, 70, 70, 70]`, `[71, 71, 71, 10]`, `[72, 72, 72]` now selects the last version until the fourth site reports again. Those are the reports of a site that has left, too.
 
+An independent test of this rule, by a model, found three more faults:
+
+| Trigger | Result | Fix |
+|---|---|---|
+| A weak site enlarges its validation set | The means fell, and an improving study ended | The means decide only if the weights are equal too |
+| Three of four sites are replaced | Version 0 kept the best mean, and the study ended | One common site suffices; the minimum of half is deleted |
+| A failing site skips a version, whose predecessors then leave the comparison | The old best version's value filled the gap, and that version was deleted | No value is carried across deleted versions |
+
+**Still open.** A version that a site skipped just as its failure began can be selected, and once its predecessor is deleted, a failed one can replace it. By reasoning, filling with the next value alone
+fixes that, but lets one bad report after a long absence end an improving study; the worse end, or an interpolation, revives a repaired site's failure.
+
 The leader now keeps each site's value of every metric, as 6 bytes, and sends only its selections. `--best` waits until it has read every ledger;
 after a failover it had silently compared means. [The memory](bug-per-class-metrics.md) is measured separately.
 

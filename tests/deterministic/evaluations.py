@@ -221,9 +221,13 @@ def _list_comparable_numbers(rows):
 
 def _find_optimum(rows, numbers):
     def fill_row(number):
-        row = {}
+        old_numbers = [n for n in rows if n <= max(rows) - COMPARED_VERSION_COUNT]
+        row, start = (
+            {},
+            max((n for n in old_numbers if n < number and n + 1 not in rows), default=-1),
+        )
         for name in EXAMPLE_COUNTS:
-            earlier = [x[name] for n, x in rows.items() if n <= number and name in x]
+            earlier = [x[name] for n, x in rows.items() if start < n <= number and name in x]
             if later := [x[name] for n, x in rows.items() if n >= number and name in x]:
                 row[name] = max(earlier[-1:] + later[:1])
         return row
@@ -238,7 +242,7 @@ def _find_optimum(rows, numbers):
     best_number = min(numbers, default=None)
     for number in numbers:
         new, old = rows[number], rows[best_number]
-        if 2 * len(new.keys() & old.keys()) < min(len(new), len(old)):
+        if new.keys().isdisjoint(old):
             is_best = compute_mean(new, new) > compute_mean(old, old)
         else:
             is_best = is_better(new, old) and (

@@ -1,9 +1,10 @@
-"""A best version that retention has deleted. See docs/known-issues.md."""
+"""A best version that the remaining reports do not show. See docs/known-issues.md."""
 
 import pytest
 
 from tests.control.test_best_version_lineage import commit_and_evaluate
 from tests.control.test_best_version_retention import clients, cluster  # noqa: F401
+from tests.model.test_best_versions import check_best_version, summarize_values
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
@@ -15,3 +16,10 @@ def test_best_version_is_found_after_a_late_revocation(cluster, clients):  # noq
     cluster.operator.revoke_site("b")
 
     assert cluster.operator.find_best_version("auc") == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_version_that_a_site_skipped_as_its_failure_began_is_not_the_best():
+    values = [[75, 75, 75, 90], [75.1, 75.1, 75.1], [75.2, 75.2, 75.2, 55]]
+
+    check_best_version(summarize_values(values, [9] * 4), 0)

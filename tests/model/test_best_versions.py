@@ -243,10 +243,27 @@ def test_best_version_follows_the_sites_after_a_large_site_joins(peak_number, ve
     check_best_version(summarize_values(values, [200] * 4 + [900]), expected)
 
 
-def test_versions_with_few_common_sites_are_compared_by_their_means():
+def test_only_versions_without_a_common_site_are_compared_by_their_means():
     values = [[60, 60, 60, 90, None, None, None], [None, None, None, 89, 80, 80, 80]]
+    check_best_version(summarize_values(values, [9] * 7), 0)
 
+    values[1][3] = None
     check_best_version(summarize_values(values, [9] * 7), 1)
+
+
+def test_larger_validation_set_of_a_weak_site_does_not_hide_an_improvement():
+    values = [[85, 85, 85, 70], [86, 86, 86, 71]]
+    summaries = summarize_values(values, [200] * 4)
+    summaries[1] = summarize_values(values, [200, 200, 200, 400])[1]
+
+    check_best_version(summaries, 1)
+
+
+def test_deleted_versions_do_not_hide_the_failure_of_an_absent_site():
+    values = [[75 + n / 50] * 3 + [None if n == 10 else 90 if n <= 5 else 55] for n in range(43)]
+    summaries = summarize_values(values, [9] * 4)
+
+    check_best_version({n: x for n, x in summaries.items() if n == 5 or n >= 10}, 5)
 
 
 def test_retention_keeps_what_best_selects_under_random_attendance():

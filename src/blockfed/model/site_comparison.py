@@ -7,9 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.model.evaluation import MetricSummary
-
-MIN_COMMON_COVERAGE = 0.5  # of the smaller site count, for a comparison at the common sites
+from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, MetricSummary
 
 
 class VersionComparer:
@@ -60,25 +58,29 @@ class VersionComparer:
         return _compute_mean(values[new] - values[self._rows[best_number]], weights[new]) > 0
 
     def _compute_common_gain(self, new_number: int, old_number: int) -> float | None:
-        """Return None if the means decide, because all or too few of the sites are common."""
+        """Return None if the means decide, because the weights are equal or no site is common."""
         key = new_number, old_number
         if key not in self._gains and new_number in self._rows and old_number in self._rows:
             new, old = self._rows[new_number], self._rows[old_number]
             differences = self._values[new] - self._values[old]
-            common_count = len(differences) - np.count_nonzero(np.isnan(differences))
-            counts = [self._series[number].site_count for number in key]
             self._gains[key] = None
-            if max(MIN_COMMON_COVERAGE * min(counts), 1) <= common_count < max(counts):
+            if (self._weights[new] != self._weights[old]).any() and not np.isnan(differences).all():
                 self._gains[key] = 4 * _compute_mean(differences, self._weights[new])
         return self._gains.get(key)
 
     @functools.cached_property
     def _filled_samples(self) -> tuple[NDArray[Any], NDArray[Any]]:
-        """The values and the weights, with each absent site that has a next value."""
+        """The values and the weights, with each absent site that has a next value.
+
+        Retention deletes the successors of an old version, so its value may not be the previous.
+        """
+        numbers = list(self._rows)
         previous_values, next_values = self._values.copy(), self._values.copy()
         weights, is_absent = self._weights.copy(), np.isnan(self._values)
         for row in range(1, len(weights)):
-            np.copyto(previous_values[row], previous_values[row - 1], where=is_absent[row])
+            is_recent = numbers[-1] - numbers[row - 1] < MAX_REPORT_DELAY_ROUNDS
+            if is_recent or numbers[row] == numbers[row - 1] + 1:
+                np.copyto(previous_values[row], previous_values[row - 1], where=is_absent[row])
             for array in (next_values, weights):
                 np.copyto(array[-row - 1], array[-row], where=is_absent[-row - 1])
         return np.where(previous_values > next_values, previous_values, next_values), weights
