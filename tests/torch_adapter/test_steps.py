@@ -21,6 +21,19 @@ def model():
     return nn.Linear(2, 1)
 
 
+def test_optimizer_without_groups_takes_a_step(cluster, enroll_site):
+    """ZeRO gives Muon's auxiliary optimizer no group while it steps one of matrices."""
+    model = MultimodalModel()
+    optimizer = torch.optim.AdamW(model.parameters())
+    optimizer.param_groups = []
+
+    for training_round in join_federation(model, enroll_site(), round_count=1, timeout=60):
+        optimizer.step()
+        train_model(model)
+        assert training_round.submit({"report": 16, "xray": 16})
+        cluster.close_round(timeout=60)
+
+
 def test_only_the_steps_of_this_model_and_round_are_counted(model):
     run_steps(model, 2)
     counter = StepCounter(model)

@@ -14,6 +14,7 @@ from blockfed.model.schema import format_names
 from blockfed.protocol.budget import Mechanism
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.policy import PolicyError
+from blockfed.torch.optim.steps import has_train_mode
 
 OPTIMIZER_STATE_MESSAGE = (
     "the optimizer has state, such as momentum, that no private step produced and that could "
@@ -38,7 +39,7 @@ class ModelGuard:
         self._state_checksums = _compute_checksums(walk_optimizer_state(optimizer))
         self._is_change_allowed = False
         for name in ("train", "eval"):  # a schedule-free optimizer's; they read only noisy state
-            if "train_mode" in optimizer.param_groups[0] and hasattr(optimizer, name):
+            if has_train_mode(optimizer) and hasattr(optimizer, name):
                 setattr(optimizer, name, partial(_switch_mode, weakref.ref(optimizer), name, model))
         _guards.update(dict.fromkeys(map(id, self._parameters), self))
 

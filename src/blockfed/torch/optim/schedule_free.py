@@ -15,6 +15,7 @@ from torch.optim.optimizer import Optimizer
 from blockfed.torch.optim.dp_guard import allow_changes
 from blockfed.torch.optim.optimizers import list_optimizers
 from blockfed.torch.optim.steps import (
+    has_train_mode,
     list_parameters,
     report_mode_switch,
     report_outer_step,
@@ -161,7 +162,7 @@ def wrap_optimizers() -> None:
 
 def is_schedule_free(optimizer: Optimizer) -> bool:
     """An optimizer that wraps a schedule-free one, such as Lookahead, only shares its groups."""
-    return "train_mode" in optimizer.param_groups[0] and hasattr(type(optimizer), "eval")
+    return has_train_mode(optimizer) and hasattr(type(optimizer), "eval")
 
 
 def list_iterates(optimizer: Optimizer) -> list[tuple[Tensor, Tensor]]:
@@ -174,7 +175,7 @@ def find_switch(optimizer: Optimizer) -> ModeSwitch | None:
     """`optimizer` must have iterates. The search for its wrapper traverses the heap, once."""
     if optimizer not in _switches or ((switch := _switches[optimizer]) and not switch.get_owner()):
         owners: list[Any] = [optimizer]
-        if "train_mode" not in optimizer.param_groups[0]:
+        if not has_train_mode(optimizer):
             owners = gc.get_referrers(optimizer)
             owners += gc.get_referrers(*(x for x in owners if isinstance(x, dict)))
             owners = [x for x in owners if "train_mode" in getattr(x, "__dict__", ())]

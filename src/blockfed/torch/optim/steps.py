@@ -50,6 +50,11 @@ def is_capturing_graph() -> bool:
     return get_proxy_mode() is not None
 
 
+def has_train_mode(optimizer: Optimizer) -> bool:
+    """ZeRO steps each group in turn, so an inner optimizer may have none during a step."""
+    return any("train_mode" in group for group in optimizer.param_groups)
+
+
 def list_parameters(optimizer: Optimizer) -> list[Tensor]:
     return [parameter for group in optimizer.param_groups for parameter in group["params"]]
 
