@@ -87,6 +87,7 @@ def select_blocks(
     selector=None,
     explicit_blocks=(),
     are_steps_visible=True,
+    example_count=1,
 ):
     """Return the selection after `run_training`, when the site claims examples for every block.
 
@@ -100,7 +101,7 @@ def select_blocks(
     return selector.select_blocks(
         ModelBinding(model, schema, modalities),
         lambda name: convert_to_tensor(base[name]),
-        {block.name: 1 for block in schema.blocks if not block.private},
+        {block.name: example_count for block in schema.blocks if not block.private},
         explicit_blocks,
     )
 

@@ -134,6 +134,8 @@ class BlockSelector:
             reason = None if is_explicit else evidence.find_exclusion(block)
             is_undecided = self._input_log.has_unknown_ranks and not is_explicit
             is_undecided &= change is BlockChange.TRAINED
+            if block in self._confirmed_blocks and not (is_explicit or reason):
+                reason = evidence.find_fixed_modality(block, block_counts[block])
             if is_undecided and (reason := reason or evidence.find_missing_evidence(block)):
                 reasons[block] = UNKNOWN_RANK_REASON.format(reason)
                 continue
@@ -152,9 +154,9 @@ class BlockSelector:
                 logger.info("block %s is declared with its buffers only", block)
                 buffer_only_blocks.append(block)
         # Once a block has trained on data, a round without any does not contradict its count,
-        # so `find_unobserved_zeros` has excluded it instead.
+        # so it was excluded above instead.
         new_blocks = counts.keys() - explicit_blocks - self._confirmed_blocks
-        reasons |= {key: text for key in new_blocks if (text := evidence.find_ambiguity(key))}
+        reasons |= {x: text for x in new_blocks if (text := evidence.find_ambiguity(x, counts[x]))}
         if reasons:
             raise AmbiguousTrainingError(reasons)
         if not 0 < self._gradient_log.step_count < MIN_STEPS_WITHOUT_GRADIENT:

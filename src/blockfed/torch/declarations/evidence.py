@@ -98,7 +98,24 @@ class RoundEvidence:
                 return f"{name!r}, which reads its input, had no gradient"
         return None
 
-    def find_ambiguity(self, block: str) -> str | None:
+    def find_fixed_modality(self, block: str, example_count: int) -> str | None:
+        """Describe a modality of `block` whose layers read a fixed input and no other."""
+        log, shared_blocks = self._input_log, self._binding.shared_blocks
+        for modality in self._modalities[block]:
+            blocks = set(self._list_modality_blocks(modality))
+            if log.layer_inputs.has_only_fixed_inputs(blocks, example_count) and all(
+                map(self._is_recorded, blocks & shared_blocks)
+            ):
+                return f"no layer of the modality {modality!r} read an input that varied"
+        return None
+
+    def find_ambiguity(self, block: str, example_count: int) -> str | None:
+        if reason := self._find_indirect_sign(block):
+            return reason
+        reason = self.find_fixed_modality(block, example_count)
+        return reason and f"changed although {reason}"
+
+    def _find_indirect_sign(self, block: str) -> str | None:
         """Return an indirect sign that `block` got a placeholder for one of its modalities."""
         calls = self._input_log.blocks[block]
         if not self._modalities[block]:

@@ -33,12 +33,19 @@ from blockfed.torch.declarations.arguments import (
 from blockfed.torch.declarations.calls import observe_calls, replay_call
 from blockfed.torch.declarations.data_flow import DataFlow
 from blockfed.torch.declarations.gradients import is_nonzero
+from blockfed.torch.declarations.layer_inputs import LayerInputs, LayerSummary, is_layer
 from blockfed.torch.declarations.script_flow import ScriptCalls, has_script_forward
 from blockfed.torch.module.binding import ModelBinding
-from blockfed.torch.optim.steps import is_capturing_graph, is_continued_step, observe_steps
+from blockfed.torch.optim.steps import (
+    is_capturing_graph,
+    is_continued_step,
+    list_parameters,
+    observe_steps,
+)
 from blockfed.torch.tensors.arrays import convert_to_array
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
+NO_BACKWARD_PASS = -1
 # The fields of `BlockCalls` that are true for a job if they are for any of its ranks.
 MERGED_FLAGS = (
     "has_data",
@@ -66,6 +73,7 @@ class BlockCalls:
     """The outermost calls of the modules whose tensors are all in one block."""
 
     modules: dict[int, nn.Module] = field(default_factory=dict)  # by key
+    name: str = ""
     input_kinds: set[InputKind] = field(default_factory=set)  # the highest of each call
     has_data: bool = False  # a layer read data, or the block read activations that varied
     adds_noise: bool = False  # an output differed between equal examples, as after dropout
@@ -74,6 +82,7 @@ class BlockCalls:
     has_own_fixed_input: bool = False  # that no earlier call received or returned
     is_called_after_step: bool = False
     active_module: nn.Module | None = None
+    active_pass_id: int = NO_BACKWARD_PASS  # in which the call of `active_module` started
     on_change: Callable[[], object] | None = None  # of the result of `list_observations`
     _reported: object = None
 
@@ -110,6 +119,7 @@ class CallSummary(NamedTuple):
     module_paths: dict[str, list[str]]
     example_digests: dict[tuple[str, int], int]  # of the fixed inputs, by module and argument
     has_unrecorded_calls: bool
+    layer_inputs: LayerSummary
 
 
 class InputLog:
@@ -123,6 +133,8 @@ class InputLog:
         self.has_unknown_ranks = False  # whose calls `merge_summaries` has not added
         self.reads_compiled_arguments = True  # which synchronizes their device in each call
         self.data_flow = DataFlow()
+        self.layer_inputs = LayerInputs({})
+        self._reported_layers: LayerSummary | None = None
         self.script_calls: dict[int, ScriptCalls] = {}  # by key
         self._module_calls: dict[int, BlockCalls | None] = {}  # by key; None for several blocks
         self._modules: dict[int, nn.Module] = {}  # by key
@@ -138,13 +150,14 @@ class InputLog:
         self._thread_id = self._step_count = 0
         self._stepped_ids: set[int] | None = None  # optimizers, since the last recorded call
         self._has_unrecorded_step = self._has_seen_capture = False
+        self._has_foreign_call = self._has_foreign_step = False  # of a module outside the model
         observe_steps(self)
 
     def is_complete(self, block: str) -> bool:
         """Return whether this rank took optimizer steps, and each followed recorded calls."""
         calls = self.blocks[block]
         # Calls before the first step may be a warm-up for code that is not recorded.
-        has_other_passes = self._step_count > 1 or self.has_compiled_calls
+        has_other_passes = self._step_count > 1 or self.has_compiled_calls or self._has_foreign_step
         if calls.modules and has_other_passes and not calls.is_called_after_step:
             return False
         return self._step_count > 0 and not (self._has_unrecorded_step or self._has_seen_capture)
@@ -181,6 +194,8 @@ class InputLog:
         self._paths = {_get_key(module): path for path, module in model.named_modules()}
         self._index_modules(model, owners)
         self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
+        self.layer_inputs, self._reported_layers = LayerInputs(self.data_flow.owners), None
+        self._has_foreign_call = self._has_foreign_step = False
         self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
         self._thread_id, self._step_count, self._stepped_ids = threading.get_ident(), 0, None
         is_distributed = distributed.is_available() and distributed.is_initialized()
@@ -225,6 +240,7 @@ class InputLog:
                 for (key, index), x in self._first_examples.items()
             },
             self._has_unrecorded_step or self._has_seen_capture,
+            self.layer_inputs.summarize(),
         )
 
     def merge_summaries(self, summaries: Sequence[CallSummary | None]) -> None:
@@ -234,6 +250,7 @@ class InputLog:
         digests = self.summarize_calls().example_digests
         for summary in filter(None, summaries):
             self._has_unrecorded_step |= summary.has_unrecorded_calls
+            self.layer_inputs.merge_summary(summary.layer_inputs)
             for name, (kinds, flags) in summary.observations.items():
                 calls = self.blocks[name]
                 calls.input_kinds |= kinds
@@ -256,6 +273,10 @@ class InputLog:
         is_observed = threading.get_ident() == self._thread_id and self._remove_hooks
         if is_observed and not is_continued_step(optimizer):
             self._step_count += 1
+            self.layer_inputs.step_count = self._step_count
+            if self._has_foreign_call and self._step_count == 1:  # it may have trained a copy
+                ids = map(id, list_parameters(optimizer))
+                self._has_foreign_step = self.data_flow.owners.keys().isdisjoint(ids)
             if self._stepped_ids is None or id(optimizer) in self._stepped_ids:
                 was_recorded, self._has_unrecorded_step = not self._has_unrecorded_step, True
                 if was_recorded:
@@ -264,23 +285,32 @@ class InputLog:
                 self._stepped_ids.add(id(optimizer))
             # Global hooks slow every call. In compiled code, new ones could force a recompilation.
             blocks = self._observed_blocks.items()
-            if not self.has_compiled_calls and all(self.blocks[k].is_settled(x) for k, x in blocks):
+            is_settled = all(self.blocks[k].is_settled(x) for k, x in blocks)
+            if is_settled and self.layer_inputs.is_settled and not self.has_compiled_calls:
                 self.close()
 
     def start_call(self, module: nn.Module) -> None:
-        if (calls := self._module_calls.get(_get_key(module))) and calls.active_module is None:
-            calls.active_module = module
+        if not (calls := self._module_calls.get(_get_key(module))):
+            return
+        # A checkpoint's recomputation ends with an exception, which skips `finish_call`.
+        pass_id = torch._C._current_graph_task_id()
+        if calls.active_module is None or calls.active_pass_id not in (NO_BACKWARD_PASS, pass_id):
+            calls.active_module, calls.active_pass_id = module, pass_id
+            self.layer_inputs.start_outermost_call()
 
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
         calls = self._module_calls.get(key := _get_key(module))
         if module._parameters and threading.get_ident() == self._thread_id:
-            # A step after the call of another model, such as a copy, may have trained that one.
-            self._stepped_ids = set() if key in self._modules else None
+            self._has_foreign_call |= key not in self._modules
+            self._stepped_ids = set() if key in self._modules else self._stepped_ids
+        self.layer_inputs.record_dropout(module)
         if COMPILED_COMPONENT in module._modules:
             self._record_compiled_call(key, args, kwargs)
         elif key in self._modules and has_script_forward(module):
             self._record_script_call(key, args, kwargs)
         if calls is not None:
+            if calls.name not in self.layer_inputs.varied_blocks and not is_capturing_graph():
+                self._record_layer_inputs(calls, module, [args, kwargs], output)
             self._record_call(calls, module, args, kwargs, output)
             if not self._has_seen_capture:
                 calls.report_change()
@@ -288,6 +318,25 @@ class InputLog:
     def _report_change(self) -> None:
         if self._on_change and not is_capturing_graph():
             self._on_change()
+
+    def _record_layer_inputs(
+        self, calls: BlockCalls, module: nn.Module, arguments: Any, output: Any
+    ) -> None:
+        log, path = self.layer_inputs, self._paths[_get_key(module)]
+        if (
+            calls.active_module is not None
+            and calls.active_pass_id != NO_BACKWARD_PASS
+            and log.is_in_constant_call(calls.name, self._paths[_get_key(calls.active_module)])
+        ):
+            return  # a checkpoint's recomputation, whose inputs may have passed through dropout
+        call = calls.name, path, module, list(flatten_values(arguments))
+        if is_layer(module):
+            log.record_layer(*call)
+        if calls.active_module is module:
+            log.record_outermost_call(*call, list(flatten_values(output)))
+            if self._on_change and (summary := log.summarize()) != self._reported_layers:
+                self._reported_layers = summary
+                self._on_change()
 
     def _record_call(
         self, calls: BlockCalls, module: nn.Module, args: Any, kwargs: Any, output: Any
@@ -383,9 +432,10 @@ class InputLog:
         tensors = (*module.parameters(recurse=False), *module.buffers(recurse=False))
         blocks = {owners[id(tensor)] for tensor in tensors if id(tensor) in owners}
         blocks.update(*(self._index_modules(child, owners) for child in module.children()))
-        self._module_calls[_get_key(module)] = (
-            self.blocks[min(blocks)] if len(blocks) == 1 else None
-        )
+        calls = self.blocks[min(blocks)] if len(blocks) == 1 else None
+        self._module_calls[_get_key(module)] = calls
+        if calls:
+            calls.name = min(blocks)
         return blocks
 
     def _record_input(

@@ -1,0 +1,249 @@
+"""Records, by value, whether anything that a block's layers read differed between examples.
+
+Only an observed difference is evidence of data. A single row, a constant option, an argument that
+no layer reads, and the noise of dropout are none.
+"""
+
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from enum import IntFlag, auto
+from itertools import chain
+from typing import Any, NamedTuple
+
+import torch
+import xxhash
+from torch import Tensor, nn
+from torch.nn.modules.dropout import _DropoutNd
+from torch.nn.utils.parametrize import is_parametrized
+
+from blockfed.torch.declarations.arguments import is_readable, is_uniform
+from blockfed.torch.tensors.arrays import compute_checksum, convert_to_array
+
+MAX_CHANNEL_COUNT = 4  # of a blank image, which has one value in each
+MAX_HASHED_SIZE = 1 << 18  # elements of a row that are copied to the host
+CALL_SUFFIX = "()"  # of a module's path, for its outermost calls
+
+ArgumentKey = tuple[str, str, int]  # the block, the module's path and the argument's index
+
+
+class Reading(IntFlag):
+    """What is known of an input. The first four are constants, the strongest evidence first."""
+
+    ZERO = auto()
+    FIXED = auto()  # blank, or equal in several rows of a batch and in every call
+    REPEATED_ROW = auto()  # one row, the same in several steps
+    FIRST_ROW = auto()  # one row, which only one step has read
+    VARIED = auto()  # or unreadable
+    VARIED_ACTIVATION = auto()
+    OTHER_ACTIVATION = auto()  # of one row, or of unobserved calls, which may have had dropout
+
+
+CONSTANT = Reading.ZERO | Reading.FIXED | Reading.REPEATED_ROW | Reading.FIRST_ROW
+ACTIVATION = Reading.VARIED_ACTIVATION | Reading.OTHER_ACTIVATION
+
+
+class LayerSummary(NamedTuple):
+    varied_blocks: set[str]
+    constants: dict[str, dict[str, Reading]]  # by block, like the next
+    sources: dict[str, set[str | None]]
+    digests: dict[ArgumentKey, object]
+
+
+class LayerInputs:
+    """The record of one round. `owners` has the block of each tensor, by ID."""
+
+    def __init__(self, owners: Mapping[int, str | None]) -> None:
+        self._owners = owners
+        self.varied_blocks: set[str] = set()  # that read data, and so need no further record
+        # By block and path: the strongest reading of each module that had only constant arguments.
+        self._constants: dict[str, dict[str, Reading]] = defaultdict(dict)
+        # The other blocks that computed a block's activations. None is a parameter of no block.
+        self._sources: dict[str, set[str | None]] = defaultdict(set)
+        self._first_values: dict[ArgumentKey, tuple[object, int]] = {}  # a digest, and its step
+        self._varied_keys: set[ArgumentKey] = set()
+        self._traced_paths: set[str] = set()
+        self._call_readings = Reading(0)  # of the layers in the current outermost call
+        self._has_noise = self._has_noise_in_call = False
+        self.step_count = 0
+
+    @property
+    def is_settled(self) -> bool:
+        """`has_only_fixed_inputs` is false for any blocks, without further calls."""
+        return not any(map(self._has_only_constants, list(self._constants)))
+
+    def has_only_fixed_inputs(self, blocks: Collection[str], example_count: int) -> bool:
+        """Return whether `blocks`, which are all of one modality, read a placeholder and no data.
+
+        A fixed input that is not zero stands for a missing one only beside another's data. One
+        row is a real example if only one step read it, or if `example_count` is 1.
+        """
+        max_reading = Reading.REPEATED_ROW if example_count > 1 else Reading.FIXED
+        max_reading = max_reading if self.varied_blocks else Reading.ZERO
+        return (
+            any(map(self._has_only_constants, blocks))
+            and self.varied_blocks.isdisjoint(blocks)
+            and all(self._sources[block].issubset(blocks) for block in blocks)
+            and all(x <= max_reading for block in blocks for x in self._constants[block].values())
+        )
+
+    def is_in_constant_call(self, block: str, path: str) -> bool:
+        """Return whether a module that contains the one at `path` had only constant arguments."""
+        parents = (x.removesuffix(CALL_SUFFIX) for x in self._constants[block] if CALL_SUFFIX in x)
+        return any(path.startswith(f"{parent}.") for parent in parents)
+
+    def start_outermost_call(self) -> None:
+        self._call_readings, self._has_noise_in_call = Reading(0), False
+
+    def record_dropout(self, module: nn.Module) -> None:
+        if isinstance(module, _DropoutNd) and module.training and module.p:
+            self._has_noise = self._has_noise_in_call = True
+
+    def record_layer(self, block: str, path: str, layer: nn.Module, inputs: Sequence[Any]) -> None:
+        """Integers beside floating-point values, such as a packed batch's sizes, are not read."""
+        if Reading.VARIED not in self._call_readings:
+            floats = [x for x in inputs if isinstance(x, Tensor) and x.is_floating_point()]
+            has_other_types = any(not isinstance(x, Tensor) for x in inputs)
+            inputs = floats if floats and not has_other_types else inputs
+            self._add_call_readings(self._read_arguments(block, path, layer, inputs))
+
+    def record_outermost_call(
+        self, block: str, path: str, module: nn.Module, inputs: Sequence[Any], outputs: list[Any]
+    ) -> None:
+        """A layer's input can differ between examples only if an argument of this call does."""
+        arguments = self._read_arguments(block, path + CALL_SUFFIX, module, inputs)
+        has_varied_output = any(is_readable(x) and _has_varied_rows(x) for x in outputs)
+        if has_varied_output:
+            self._add_call_readings(Reading.VARIED_ACTIVATION)
+        # Data may enter without a layer, as a graph's edges do. Beside zeros, it may be a length.
+        signs = self._call_readings & (Reading.VARIED_ACTIVATION | Reading.ZERO)
+        has_constant_arguments = bool(inputs) and arguments in CONSTANT
+        if (
+            (Reading.VARIED in self._call_readings and not has_constant_arguments)
+            or (Reading.VARIED in arguments and signs == Reading.VARIED_ACTIVATION)
+            or (Reading.VARIED_ACTIVATION in arguments and not self._has_noise)
+        ):
+            self.varied_blocks.add(block)
+            return
+        self._has_noise |= has_varied_output
+        if arguments & ACTIVATION and path not in self._traced_paths:
+            self._traced_paths.add(path)
+            parameters = filter(torch.is_tensor, chain(*map(_find_origins, inputs)))
+            self._sources[block] |= {self._owners.get(id(x)) for x in parameters} - {block}
+
+    def summarize(self) -> LayerSummary:
+        return LayerSummary(
+            set(self.varied_blocks),
+            {block: dict(readings) for block, readings in self._constants.items() if readings},
+            {block: set(sources) for block, sources in self._sources.items() if sources},
+            {key: x for key, (x, _) in self._first_values.items() if key not in self._varied_keys},
+        )
+
+    def merge_summary(self, summary: LayerSummary) -> None:
+        """Add another rank's record."""
+        self.varied_blocks |= summary.varied_blocks
+        for block, readings in summary.constants.items():
+            for path, reading in readings.items():
+                self._add_constant(block, path, reading)
+        for block, sources in summary.sources.items():
+            self._sources[block] |= sources
+        for key, digest in summary.digests.items():
+            block, path, _ = key
+            first_digest, _ = self._first_values.setdefault(key, (digest, 0))
+            if first_digest != digest and path in self._constants[block]:
+                self.varied_blocks.add(block)
+
+    def _has_only_constants(self, block: str) -> bool:
+        has_other_input = block in self.varied_blocks or self._sources[block]
+        return bool(self._constants[block]) and not has_other_input
+
+    def _add_constant(self, block: str, path: str, reading: Reading) -> None:
+        self._constants[block][path] = min(reading, self._constants[block].get(path, reading))
+
+    def _add_call_readings(self, readings: Reading) -> None:
+        self._call_readings |= readings & ~ACTIVATION if self._has_noise_in_call else readings
+
+    def _read_arguments(
+        self, block: str, path: str, module: nn.Module, inputs: Sequence[Any]
+    ) -> Reading:
+        """Return the union of the arguments' readings, and record the weakest constant one."""
+        readings = [self._read_value((block, path, i), x) for i, x in enumerate(inputs)]
+        tensor_readings = [x for x, y in zip(readings, inputs, strict=True) if torch.is_tensor(y)]
+        union = Reading(sum(set(readings)))
+        if not (tensor_readings and all(tensor_readings) and union in CONSTANT):
+            if Reading.VARIED in union:
+                self._constants[block].pop(path, None)
+            return union & ~CONSTANT
+        if isinstance(module, nn.Embedding):  # with a fixed index, it is a learned vector
+            return Reading(0)
+        reading = max(tensor_readings)
+        if path.endswith(CALL_SUFFIX) or reading <= Reading.FIXED or not self._has_noise_in_call:
+            self._add_constant(block, path, reading)
+        return reading
+
+    def _read_value(self, key: ArgumentKey, value: Any) -> Reading:
+        """Return no reading for a constant option, or for an activation with equal rows."""
+        digest: object = value
+        reading = Reading(0)
+        if is_readable(value):
+            if (origin := next(_find_origins(value), None)) is not None:
+                if is_uniform(value):
+                    return reading
+                is_varied = torch.is_tensor(origin) and _has_varied_rows(value)
+                return Reading.VARIED_ACTIVATION if is_varied else Reading.OTHER_ACTIVATION
+            if not value.any():
+                digest, reading = 0, Reading.ZERO
+            elif _has_varied_rows(value):
+                self._varied_keys.add(key)
+            else:
+                pattern = _collapse_axes(value.detach()).flatten()
+                prefix = convert_to_array(pattern[:MAX_HASHED_SIZE]).tobytes()
+                digest = xxhash.xxh3_64_intdigest(prefix), int(compute_checksum(pattern))
+                is_blank = pattern.numel() <= MAX_CHANNEL_COUNT < value.numel()
+                reading = Reading.FIXED if is_blank or is_uniform(value) else Reading.FIRST_ROW
+        elif not isinstance(value, int | float | str):
+            self._varied_keys.add(key)
+        if key in self._varied_keys:
+            return Reading.VARIED
+        first_digest, step_index = self._first_values.setdefault(key, (digest, self.step_count))
+        if first_digest != digest:
+            self._varied_keys.add(key)
+            return Reading.VARIED
+        is_repeated = reading is Reading.FIRST_ROW and step_index < self.step_count
+        return Reading.REPEATED_ROW if is_repeated else reading
+
+
+def is_layer(module: nn.Module) -> bool:
+    """Return whether `module` itself applies parameters to its arguments."""
+    has_inner_weights = is_parametrized(module) or isinstance(module, nn.MultiheadAttention)
+    return has_inner_weights or bool(module._parameters and not module._modules)
+
+
+def _has_varied_rows(value: Tensor) -> bool:
+    return value.ndim > 0 and len(value) > 1 and not is_uniform(value)
+
+
+def _collapse_axes(value: Tensor) -> Tensor:
+    """Keep one slice of each axis along which `value` is constant, so that sizes may differ."""
+    for axis in range(value.ndim):
+        if torch.equal(value, (first_slice := value.narrow(axis, 0, 1)).expand_as(value)):
+            value = first_slice
+    return value
+
+
+def _find_origins(value: Any) -> Iterator[object]:
+    """Yield the parameters in the autograd graph of `value`, the nearest first.
+
+    A reentrant checkpoint hides its parameters, so its node is yielded instead.
+    """
+    if isinstance(value, nn.Parameter) and value.requires_grad:
+        yield value
+    nodes = [node] if (node := getattr(value, "grad_fn", None)) else []
+    seen_nodes = set(nodes)
+    for node in nodes:
+        if isinstance(variable := getattr(node, "variable", None), nn.Parameter):
+            yield variable
+        elif hasattr(node, "run_function"):
+            yield node
+        new_nodes = {x for x, _ in node.next_functions if x is not None} - seen_nodes
+        seen_nodes |= new_nodes
+        nodes += new_nodes
