@@ -23,8 +23,13 @@ def model():
 
 def test_optimizer_without_groups_takes_a_step(cluster, enroll_site):
     """ZeRO gives Muon's auxiliary optimizer no group while it steps one of matrices."""
+
+    class AuxiliaryOptimizer(torch.optim.Optimizer):
+        def step(self):
+            pass
+
     model = MultimodalModel()
-    optimizer = torch.optim.AdamW(model.parameters())
+    optimizer = AuxiliaryOptimizer(model.parameters(), {})
     optimizer.param_groups = []
 
     for training_round in join_federation(model, enroll_site(), round_count=1, timeout=60):
