@@ -75,12 +75,13 @@ The common sites alone select the version that a failing site happened to skip. 
 earned, and by reasoning the mean of both ends revives a repaired site's failure. The chosen rule equals the previous one within the noise, without its cases for a first and a further absence.
 Its price: `[70, 70, 70, 70]`, `[71, 71, 71, 10]`, `[72, 72, 72]` now selects the last version until the fourth site reports again. Those are the reports of a site that has left, too.
 
-An independent test of this rule, by a model, found three more faults:
+An independent test of this rule, by a model, found four more faults:
 
 | Trigger | Result | Fix |
 |---|---|---|
 | A weak site enlarges its validation set | The means fell, and an improving study ended | The means decide only if the weights are equal too |
 | Three of four sites are replaced | Version 0 kept the best mean, and the study ended | One common site suffices; the minimum of half is deleted |
+| A failing site skips the best version and a later one | Their equal sites skipped the second condition, and a failed version followed | That condition always applies |
 | A failing site skips a version, whose predecessors then leave the comparison | The old best version's value filled the gap, and that version was deleted | No value is carried across deleted versions |
 
 **Still open.** A version that a site skipped just as its failure began can be selected, and once its predecessor is deleted, a failed one can replace it. By reasoning, filling with the next value alone

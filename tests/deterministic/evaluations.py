@@ -245,8 +245,6 @@ def _find_optimum(rows, numbers):
         if new.keys().isdisjoint(old):
             is_best = compute_mean(new, new) > compute_mean(old, old)
         else:
-            is_best = is_better(new, old) and (
-                new.keys() == old.keys() or is_better(fill_row(number), fill_row(best_number))
-            )
+            is_best = is_better(new, old) and is_better(fill_row(number), fill_row(best_number))
         best_number = number if is_best else best_number
     return best_number

@@ -181,6 +181,9 @@ def test_stopping_metric_that_release_040_stored_without_direction_decodes(name)
         pytest.param([[70] * 4, [71, 71, 71, 10], [72] * 3, [73, 73, 73, 10]], 0, id="one_absence"),
         pytest.param([[71] * 3, [70, 70, 70, 90], [72, 72, 72, 10]], 0, id="new_site_fails"),
         pytest.param([[80, 80, 80, 40], [79] * 3, [60, 60, 60, 90]], 0, id="later_gain"),
+        pytest.param(
+            [[70] * 4, [71] * 3, [72, 72, 72, 10], [73] * 3, [74, 74, 74, 10]], 1, id="two_absences"
+        ),
         pytest.param([[70] * 4, [70] * 3, [70] * 4], 0, id="equal"),
         pytest.param([[-1.7e308] * 4, [1.7e308] * 3, [1e308] * 4], 1, id="overflow"),
     ],

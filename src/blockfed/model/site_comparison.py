@@ -52,10 +52,16 @@ class VersionComparer:
     def _is_improvement(self, number: int, best_number: int) -> bool:
         if self.compute_gain(number, best_number) <= 0:
             return False
-        if self._compute_common_gain(number, best_number) is None:
+        if number not in self._rows or best_number not in self._rows:
             return True
-        (values, weights), new = self._filled_samples, self._rows[number]
-        return _compute_mean(values[new] - values[self._rows[best_number]], weights[new]) > 0
+        new, old = self._rows[number], self._rows[best_number]
+        if (is_filled := np.isnan(self._values[new] - self._values[old])).all():
+            return True
+        values, weights = self._filled_samples
+        differences = values[new] - values[old]
+        return (
+            not (differences[is_filled] < 0).any() or _compute_mean(differences, weights[new]) > 0
+        )
 
     def _compute_common_gain(self, new_number: int, old_number: int) -> float | None:
         """Return None if the means decide, because the weights are equal or no site is common."""
