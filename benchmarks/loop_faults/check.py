@@ -115,7 +115,9 @@ class BlockHistory:
         return math.nan
 
     def is_newest(self, step_base, offer):
-        """`join_federation` carries the steps of an expired hold's last round."""
+        """`join_federation` carries the steps of an expired hold's last round, without a limit."""
+        if self.run.max_epochs < math.inf:
+            return False
         start = [x for x in self.events if x["type"] == "start" and x["time"] < offer["time"]][-1]
         return start["loop"] == "rounds" and step_base >= offer["base"]
 

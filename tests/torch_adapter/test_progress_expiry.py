@@ -19,6 +19,7 @@ from blockfed.torch.termination import EXIT_STATUS
 from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
 from tests.torch_adapter.test_continuous import join_site
 from tests.torch_adapter.test_continuous_processes import join_process_group
+from tests.torch_adapter.test_limits import set_limits  # noqa: F401
 from tests.torch_adapter.test_program_edits import COUNTS as EDIT_COUNTS
 from tests.torch_adapter.test_program_edits import (
     STEP_SIZE,
@@ -189,6 +190,20 @@ def test_newest_steps_of_a_held_block_outlast_its_oldest(federation, is_one_job,
         federation.commit_updates(1 + (index == 3))
 
     assert federation.fetch_values("rare", 4) == [0, 0, 0.25, 0.5]
+
+
+def test_expired_hold_leaves_a_round_its_whole_limit(federation, set_limits):  # noqa: F811
+    set_limits(common=None, rare=2, min_contributors=2)
+    model, directory = StepModel(), federation.enroll_site()
+    for index in range(4):
+        with enter_round(model, directory) as training_round:
+            for step_index in (2 * index, 2 * index + 1):
+                train_step(model, step_index)
+                training_round.finish_step(COUNTS, example_count=1)
+            training_round.submit(COUNTS)
+        federation.commit_updates()
+
+    assert model.rare[6:8].tolist() == [1, 1]
 
 
 def test_newest_steps_that_have_counted_are_not_carried(federation, site_directory):

@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 class NewestCounts(Record):
     examples: dict[str, dict[str, int]] = {}  # by block and key
     step_count: int = 0
+    is_offered: bool = False  # by an update
 
 
 class NewestSteps(NamedTuple):
@@ -231,7 +232,9 @@ def attach_values(
         examples = {k: x for k, x in newest.counts.examples.items() if k in record.kept_blocks}
         names = (k for k, x in schema.tensors.items() if x.block in examples and k in newest.starts)
         starts = {name: newest.starts[name] for name in names}
-        newest = NewestSteps(newest.counts.replace(examples=examples), starts) if starts else None
+        is_offered = newest.counts.is_offered or bool(record.update_id)
+        counts = newest.counts.replace(examples=examples, is_offered=is_offered)
+        newest = NewestSteps(counts, starts) if starts else None
     progress, blocks = SavedProgress(record, {}, {}, newest), record.blocks
     for name, tensor in schema.tensors.items():
         if tensor.block in blocks and name in values:

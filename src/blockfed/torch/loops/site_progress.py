@@ -69,8 +69,10 @@ class SiteProgress:
         log_drop(foreign_blocks - plan.source.blocks, FOREIGN_UPDATE_REASON)
         for reason in sorted(set(plan.block_drop_reasons.values())):
             log_drop([k for k, text in plan.block_drop_reasons.items() if text == reason], reason)
-        if self.saved and plan.ended_holds:
-            self.saved = self.saved._replace(record=record).carry_newest_steps(plan.ended_holds)
+        if self.saved and self.saved.newest and (ended_holds := plan.ended_holds):
+            if self.saved.newest.counts.is_offered:  # its halved steps would use up a round's limit
+                ended_holds = ended_holds.difference(status.max_local_epochs)
+            self.saved = self.saved._replace(record=record).carry_newest_steps(ended_holds)
             self._plan = plan = plan_merge(self.saved.record, outcome, self.base, status, blocks)
         self.limiter.start_round()
         self.limiter.max_epochs = status.max_local_epochs
