@@ -21,6 +21,9 @@ from the carried start minus that from the version.
 
 It helps a block that still learns, and slightly harms one that the site overtrains.
 
+**What failed.** With `max_local_epochs = 0.15`, the loop fault run of seed 5703 reported 93 lost steps: the carried examples used up the next round's limit, so halved steps displaced new ones.
+Under a limit, a round that an update has offered therefore expires as before, and the checker again requires its absence. Test: `test_expired_hold_leaves_a_round_its_whole_limit`.
+
 **Still open.** The rounds between the oldest and the newest expire too, although they are within `max_staleness`. Keeping them needs a copy for each round, 12 by default, and was not built.
 A continuous loop carries only the steps after its snapshot, and its exit does not keep an earlier job's start.
 

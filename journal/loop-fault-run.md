@@ -125,5 +125,5 @@ The [rule for a new modality](bug-steps-after-new-modality.md) removes that loss
 
 ## Stricter excuses
 
-The exemption for saved steps that join a hold is removed, since [those steps are now carried](bug-expiry-of-newest-steps.md). An expired hold's last round must count at half in a running `join_federation` job,
+The exemption for saved steps that join a hold is removed, since [those steps are now carried](bug-expiry-of-newest-steps.md). Without a limit, an expired hold's last round must count at half in a running `join_federation` job,
 where it formerly had to be absent. A rollback excuses a step only if the next update's base follows it, or if it ended after the start of the fetch that preceded the drop.
