@@ -13,6 +13,7 @@ A terminal's Ctrl-C also ends a `DataLoader`'s workers, so an exception while it
 **What that run found next.** The owner's Ctrl-C became a `BlockfedError` on the other ranks, which now raise `KeyboardInterrupt` too. And with another seed, one rank still raised alone, at the end of `finish_step`.
 The only cause found is a signal between `_deliver_signals`' decision and its call of the handler, which `test_sigint_during_the_delivery_of_signals_waits_for_the_other_ranks` reproduces.
 Ctrl-C also has to wait in a job's first step, whose restore of held blocks has a collective (`test_sigint_before_the_first_step_raises_on_every_rank`).
+The stricter oracle showed a second Ctrl-C, 0.1 s after the first, ending the exit's wait for persistence; it is now ignored there for 10 s too (`test_repeated_sigint_does_not_interrupt_the_exit_handlers`).
 
 **Still open.** A rank that leaves by `sys.exit`, by a handler that raises, or by a signal that no boundary follows within 10 s, can leave another in a collective.
 

@@ -52,6 +52,16 @@ if {uses_exit_hook}:
 with block as site:
     train_and_exit(site)
 """
+TWICE_INTERRUPTED_JOB = """
+import atexit, signal, sys
+from blockfed.torch import join_continuously
+from tests.torch_adapter.step_model import COUNTS, StepModel
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+atexit.register(signal.raise_signal, signal.SIGINT)
+with join_continuously(StepModel(), sys.argv[1], COUNTS):
+    signal.raise_signal(signal.SIGINT)
+"""
 FAILED_TRAINER_JOB = """
 import sys
 from tests.torch_adapter.test_termination import fail_trainer
@@ -141,6 +151,13 @@ def test_sigint_takes_effect_after_the_exit(federation, tmp_path, is_terminated,
 
     assert "KeyboardInterrupt" in job.stderr
     assert federation.fetch_values("common", 3) == [1, 1, 0]
+
+
+def test_repeated_sigint_does_not_interrupt_the_exit_handlers(federation, tmp_path):
+    job = run_job(TWICE_INTERRUPTED_JOB, federation.enroll_site(), tmp_path)
+
+    assert job.returncode == -signal.SIGINT
+    assert "Exception ignored" not in job.stderr
 
 
 def test_uncaught_failure_of_a_trainer_saves_only_private_blocks(federation, tmp_path):

@@ -8,12 +8,13 @@ In a continuous loop on the main thread:
   `optimizer.step()` until `finish_step` ends, and during the exit
 - No `finish_step` follows within two step durations, between 1 and 10 s; with several ranks, 10 s:
   The signal takes effect wherever the program is.
-- A repeated Ctrl-C: Is ignored for 10 s, and then interrupts at once
+- A repeated Ctrl-C: Is ignored for 10 s, also at the interpreter's exit, and then interrupts at once
 """
 
 import contextlib
 import functools
 import logging
+import math
 import os
 import signal
 import sys
@@ -53,6 +54,7 @@ class Termination:
         self._is_sharded = self._is_interrupt_released = False
         self._deferred_calls: dict[int, functools.partial[object]] = {}  # of the program's handlers
         self._interrupted_at: float | None = None  # of a SIGINT that is pending or has raised
+        self._ignored_until = -math.inf  # for a SIGINT at the interpreter's exit
         self.is_requested = False  # SIGTERM has arrived
         self.is_exit_due = False  # and the program does not handle it
 
@@ -178,6 +180,9 @@ class Termination:
                     end_loop()
                 except Exception:
                     logger.exception("a training loop failed to end at the interpreter's exit")
+        is_repeatable = _is_main_thread() and time.monotonic() < self._ignored_until
+        if is_repeatable and signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+            signal.signal(signal.SIGINT, self._handle_repeated_interrupt)
 
     def reset_state(self) -> None:
         """Restore each signal handler, unless the program has replaced it since."""
@@ -229,6 +234,7 @@ class Termination:
     def _record_interrupt(self, call_handler: functools.partial[object]) -> None:
         if self._interrupted_at is None:
             self._interrupted_at = time.monotonic()
+            self._ignored_until = self._interrupted_at + REPEATED_INTERRUPT_SECONDS
             self._deferred_calls[signal.SIGINT] = call_handler
             if self._is_deferred or (self._is_sharded and self.has_default_interrupt):
                 _report_deferred_interrupt()
@@ -237,6 +243,12 @@ class Termination:
         else:  # the exit may wait without a timeout
             self._deferred_calls.pop(signal.SIGINT, None)
             call_handler()
+
+    def _handle_repeated_interrupt(self, number: int, frame: FrameType | None) -> None:
+        """The exit handlers persist the last update."""
+        if time.monotonic() >= self._ignored_until:
+            signal.default_int_handler(number, frame)
+        _report_deferred_interrupt()
 
     def _deliver_signals(self) -> None:
         # A SIGINT that arrives after this line is decided by its own call of this method.
