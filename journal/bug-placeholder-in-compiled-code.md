@@ -21,7 +21,11 @@ Of 210 generated programs (7 encoders, 5 ways to call them), none with data rais
 Each entry of a dictionary is now an argument of its own, if the graph only indexes it by constant keys. Any other use, such as an assignment or a loop over it, keeps it one argument.
 Tests: `test_placeholder_in_a_dictionary_with_data_raises_in_torchscript` and the next one.
 
-**Still open.** A patterned placeholder under SGD in a compiled function, and the other limits in `docs/pytorch.md`. No call is
+**Later rounds.** Once every block had trained on data, the arguments were no longer read, so a round with only placeholders was declared even under `torch.compile(module)` and TorchScript.
+Each round now reads them, until a call with the same structure has had data in every tensor. A program with a constant argument, such as a full mask, pays a synchronization in each call
+and up to eight eager passes in each round, as it did in its first; that cost was not measured. Test: `test_fixed_argument_excludes_a_compiled_block_that_had_data_before`.
+
+**Still open.** A patterned placeholder under SGD in a compiled function or on several ranks, and the other limits in `docs/pytorch.md`. No call is
 visible there, and values cannot decide: with the fixed input x, SGD changes a linear layer's weight by `g x^T` and its
 bias by `g`. One step on the single real example x gives the same values and the same gradients, for every x and g.
 

@@ -248,7 +248,7 @@ class MatrixProduct(nn.Module):
         return batch @ self.matrix
 
 
-@pytest.mark.parametrize("mode", ["compile", "trace"])
+@pytest.mark.parametrize("mode", ["eager", "compile", "trace"])
 @pytest.mark.parametrize("stem", ["linear", "weight_norm", "matrix_product"])
 def test_encoder_is_left_out_only_if_both_of_its_inputs_are_zero(selector, mode, stem):
     encoder = SideInputEncoder()
@@ -260,7 +260,7 @@ def test_encoder_is_left_out_only_if_both_of_its_inputs_are_zero(selector, mode,
     if mode == "trace":
         forward = torch.jit.trace(root, (generate_batch(), generate_batch()))
     else:
-        forward = torch.compile(root, backend="eager")
+        forward = root if mode == "eager" else torch.compile(root, backend="eager")
 
     def run_round(has_signal, has_side_input):
         def compute_outputs():
@@ -271,7 +271,7 @@ def test_encoder_is_left_out_only_if_both_of_its_inputs_are_zero(selector, mode,
         )
 
     assert run_round(True, True) == run_round(True, False) == {"xray", "head"}
-    assert run_round(False, False) == {"head"}
+    assert run_round(False, False) == ({"head"} if mode == "trace" else set())  # no layer had data
 
 
 @pytest.mark.parametrize("remote_data_steps", [[], [1]], ids=["no_data", "remote_data"])
@@ -402,6 +402,37 @@ def test_fixed_argument_of_a_compiled_model_excludes_its_block(declare_blocks, p
         assert declare_images(padded, padded, torch.randn(16, 16), padded) == set(model)
     else:
         assert declare_images(*[placeholder] * 2, generate_batch(), placeholder) == set(model)
+
+
+class ImageModel(nn.ModuleDict):
+    def forward(self, other, image=None):
+        return self["other"](other) + (0 if image is None else self["xray"](image))
+
+
+@pytest.mark.parametrize("compiler", ["compile", "trace"])
+def test_fixed_argument_excludes_a_compiled_block_that_had_data_before(selector, compiler):
+    model = ImageModel(build_model("other", "xray"))
+    placeholder = torch.randn(8).repeat(16, 1)
+    root = torch.compile(model, backend="eager")
+    if compiler == "trace":
+        root = model = torch.jit.trace(model, (generate_batch(), generate_batch()))
+    config = SIDE_INPUT_CONFIG.replace("head", "other")
+
+    def declare_images(*images):
+        batches = iter(images)
+
+        def train_model(_):
+            run_steps(model, lambda: root(generate_batch(), next(batches)))
+
+        return observe_round(model, train_model, config, selector=selector)
+
+    assert declare_images(*(generate_batch() for _ in range(4))) == {"other", "xray"}
+    assert declare_images(*[placeholder] * 4) == {"other"}
+    if compiler == "compile":
+        assert declare_images(None, *[placeholder] * 3) == {"other"}
+    for index in (0, 3):
+        images = [generate_batch() if x == index else placeholder for x in range(4)]
+        assert declare_images(*images) == {"other", "xray"}
 
 
 def test_reused_argument_of_a_compiled_model_excludes_nothing(declare_blocks):

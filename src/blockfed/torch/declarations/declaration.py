@@ -75,7 +75,6 @@ class BlockSelector:
         self._input_log = InputLog()
         self._decaying_blocks: set[str] = set()
         self._confirmed_blocks: set[str] = set()  # trained without ambiguity in an earlier round
-        self._reads_compiled_arguments = True  # until every changing block is confirmed
         self.scope = RecordScope(0, {}, set())
         self._tensors: dict[str, Tensor] = {}  # by path
 
@@ -83,7 +82,6 @@ class BlockSelector:
         """Call this when the module equals the reference of the next `select_blocks`."""
         self._gradient_log.start_round(binding.model)
         self._input_log.start_round(binding)
-        self._input_log.reads_compiled_arguments = self._reads_compiled_arguments
         model, owners = binding.model, self._input_log.data_flow.owners
         self._tensors = dict((*model.named_parameters(), *model.named_buffers()))
         blocks = {path: block for path, x in self._tensors.items() if (block := owners.get(id(x)))}
@@ -162,8 +160,6 @@ class BlockSelector:
         if not 0 < self._gradient_log.step_count < MIN_STEPS_WITHOUT_GRADIENT:
             self._confirmed_blocks |= new_blocks
         self._decaying_blocks = decaying_blocks
-        unconfirmed_blocks = (new_blocks | decaying_blocks) - self._confirmed_blocks
-        self._reads_compiled_arguments = bool(unconfirmed_blocks) or not counts
         return BlockSelection(counts, tuple(buffer_only_blocks))
 
 

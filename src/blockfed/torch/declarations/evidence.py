@@ -89,7 +89,9 @@ class RoundEvidence:
         return None
 
     def find_unobserved_zeros(self, block: str) -> str | None:
-        """Decide by the gradients, which cover the calls of compiled code."""
+        """Decide by the gradients and TorchScript's arguments, where no layer's call is seen."""
+        if modality := self._find_script_placeholder(block):
+            return f"every example had the same input for the modality {modality!r}"
         log = self._input_log
         modality_blocks = map(self._list_modality_blocks, self._modalities[block])
         for blocks in (*modality_blocks, [block]) if self._modalities[block] else ():

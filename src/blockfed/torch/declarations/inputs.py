@@ -131,7 +131,6 @@ class InputLog:
         self.blocks: dict[str, BlockCalls] = defaultdict(BlockCalls)
         self.has_compiled_calls = self.has_other_ranks = False
         self.has_unknown_ranks = False  # whose calls `merge_summaries` has not added
-        self.reads_compiled_arguments = True  # which synchronizes their device in each call
         self.data_flow = DataFlow()
         self.layer_inputs = LayerInputs({})
         self._reported_layers: LayerSummary | None = None
@@ -145,6 +144,7 @@ class InputLog:
         self._observed_blocks: dict[str, bool] = {}  # with whether each is trainable
         self._compiled_call_count = 0
         self._has_fixed_argument = False
+        self._data_calls: set[object] = set()  # keys and structures whose tensors all had data
         self._output_kinds = WeakIdKeyDictionary()
         self._remove_hooks: Callable[[], object] | None = None
         self._thread_id = self._step_count = 0
@@ -197,6 +197,7 @@ class InputLog:
         self.layer_inputs, self._reported_layers = LayerInputs(self.data_flow.owners), None
         self._has_foreign_call = self._has_foreign_step = False
         self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
+        self._data_calls = set()
         self._thread_id, self._step_count, self._stepped_ids = threading.get_ident(), 0, None
         is_distributed = distributed.is_available() and distributed.is_initialized()
         self._has_unrecorded_step, self._compiled_calls = False, {}
@@ -345,6 +346,9 @@ class InputLog:
         if is_outermost := calls.active_module is module:
             calls.active_module, calls.modules[key] = None, self._modules[key]
             calls.is_called_after_step = self._step_count > 0
+            if self._unread_arguments:  # also in a later replay, whose inputs are not classified
+                for value in filter(is_readable, flatten_values([args, kwargs])):
+                    self._unread_arguments.pop(id(get_base(value)), None)
         is_input_read = is_outermost and max(calls.input_kinds, default=0) < InputKind.ACTIVATION
         if calls.has_gradient and calls.has_data and not is_input_read:
             return
@@ -377,9 +381,10 @@ class InputLog:
         if self.has_other_ranks or any(value.requires_grad for value in tensors):
             return
         self._has_seen_capture |= is_capturing_graph()
-        is_read = self.reads_compiled_arguments and not self._has_seen_capture
-        self._compiled_call_count += is_read
-        signature = self._read_signature(key, args, kwargs) if is_read else key
+        self._compiled_call_count += not self._has_seen_capture
+        if (key, describe_structure([args, kwargs])) in self._data_calls:
+            return  # reading the arguments synchronizes their device
+        signature = key if self._has_seen_capture else self._read_signature(key, args, kwargs)
         self._compiled_calls.setdefault(signature, (key, args, kwargs))
 
     def _record_script_call(self, key: int, args: Any, kwargs: Any) -> None:
@@ -387,7 +392,7 @@ class InputLog:
         calls.call_count += 1
         self._has_seen_capture |= is_capturing_graph()
         # Other ranks and a graph's replays have other arguments.
-        is_read = self.reads_compiled_arguments and not self.has_other_ranks
+        is_read = not self.has_other_ranks
         for index, argument in calls.index_arguments(args, kwargs).items():
             values = list(flatten_values(argument))
             if any(isinstance(value, Tensor) and value.requires_grad for value in values):
@@ -425,6 +430,8 @@ class InputLog:
                 self._has_fixed_argument = True
                 if is_replay:
                     self._output_kinds[get_base(value)] = kind, value._version
+        if all(kind is InputKind.DATA for kind in kinds):
+            self._data_calls.add((key, describe_structure([args, kwargs])))
         return key, describe_structure([args, kwargs]), tuple(kinds)
 
     def _index_modules(self, module: nn.Module, owners: Mapping[int, str]) -> set[str]:
@@ -460,7 +467,6 @@ class InputLog:
     def _classify_value(self, value: Any, key: tuple[int, int]) -> InputKind:
         if not is_readable(value):
             return InputKind.DATA
-        self._unread_arguments.pop(id(get_base(value)), None)
         if (kind := self._get_recorded_kind(value)) is not None:
             return kind
         return self._read_kind(value, key)
