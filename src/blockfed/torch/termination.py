@@ -8,7 +8,7 @@ In a continuous loop on the main thread:
   `optimizer.step()` until `finish_step` ends, and during the exit
 - No `finish_step` follows within two step durations, between 1 and 10 s; with several ranks, 10 s:
   The signal takes effect wherever the program is.
-- A repeated Ctrl-C: Is ignored for 10 s, also at the interpreter's exit, and then interrupts at once
+- A repeated Ctrl-C: Is ignored for 10 s, also in the exit handlers, and then interrupts at once
 """
 
 import contextlib
