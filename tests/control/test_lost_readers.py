@@ -1,18 +1,26 @@
 """A certificate whose site or operator a restore has lost reads no chunk from any node."""
 
+import asyncio
 import json
 from types import SimpleNamespace
 
 import pytest
 
 from blockfed import Client
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.sites import SequenceId
+from blockfed.security.revocation import MAX_LIST_AGE_SECONDS
 from blockfed.server.cluster.backup import write_backup
 from blockfed.server.coordinator.state.reader_list import ReaderList
+from blockfed.server.replica.readers import ReaderRegistry
+from blockfed.server.worker import state as worker_state
 from tests.control.harness import create_cluster
 from tests.control.test_restore import TIMEOUT, move_data_aside, restore_cluster
 from tests.operations.test_access import get_status_code
 from tests.support import wait_until
+
+NAMED_OPERATOR = Peer(Role.OPERATOR, "person", "id", access=SimpleNamespace())
 
 
 def test_only_registered_readers_get_chunks_after_a_restore(tmp_path):
@@ -72,3 +80,34 @@ def test_list_is_sent_only_after_a_loss_and_until_it_is_reported(
     assert (list_id, credential_ids) == ((SequenceId(1, 1), ("id",)) if is_sent else (None, None))
     report = SimpleNamespace(reader_list_id=list_id)
     assert reader_list.build_fields(protocol_version, report) == (list_id, None)
+
+
+def assert_no_quorum(check):
+    with pytest.raises(RequestError) as error:
+        asyncio.run(check(NAMED_OPERATOR))
+    assert error.value.code is ErrorCode.NO_QUORUM
+
+
+def test_worker_serves_a_named_operator_only_with_a_current_list(monkeypatch):
+    clock = SimpleNamespace(seconds=0)
+    monkeypatch.setattr(worker_state, "get_monotonic_time", lambda: clock.seconds)
+    state = worker_state.WorkerState(info=None)
+    assert_no_quorum(state.is_reader_registered)
+
+    attestation = SimpleNamespace(supersedes=lambda _: False)
+    fields = dict.fromkeys(["reader_list_id", "reader_credentials", "live_upload_ids"])
+    state.record_reconcile(SimpleNamespace(attestation=attestation, **fields))
+    clock.seconds = MAX_LIST_AGE_SECONDS
+    assert asyncio.run(state.is_reader_registered(NAMED_OPERATOR))
+
+    clock.seconds += 1
+    assert_no_quorum(state.is_reader_registered)
+
+
+def test_replica_serves_a_named_operator_only_with_a_current_state():
+    state = SimpleNamespace(first_valid_number=0, age_seconds=MAX_LIST_AGE_SECONDS)
+    registry = ReaderRegistry(None, lambda: state, lambda: state.age_seconds)
+    assert asyncio.run(registry.is_registered(NAMED_OPERATOR))
+
+    state.age_seconds += 1
+    assert_no_quorum(registry.is_registered)

@@ -1,5 +1,7 @@
 """The check of each caller against the revoked credentials and the replaced keys."""
 
+import math
+
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, ReplacedKeyError, Role
 
@@ -25,8 +27,13 @@ def check_revocation(
 ) -> None:
     """Refuse a revoked peer. A node without a list (None), or with an old one, serves no site."""
     check_revoked_ids(peer, _revoked_ids.get_set(revoked_credentials or ()))
-    is_current = revoked_credentials is not None and age_seconds <= MAX_LIST_AGE_SECONDS
-    if peer.role is Role.SITE and not is_current:
+    if peer.role is Role.SITE:
+        check_list_age(math.inf if revoked_credentials is None else age_seconds)
+
+
+def check_list_age(age_seconds: float) -> None:
+    """Raise a retryable error if the node's list is too old to show that a caller is valid."""
+    if age_seconds > MAX_LIST_AGE_SECONDS:
         raise RequestError(ErrorCode.NO_QUORUM, "this node has no contact with a majority")
 
 

@@ -5,14 +5,21 @@ from collections.abc import Callable
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Peer
+from blockfed.security.revocation import check_list_age
 from blockfed.server.coordinator.records import SITE_PREFIX, ClusterState
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 
 
 class ReaderRegistry:
-    def __init__(self, store: MetadataStore, get_state: Callable[[], ClusterState | None]) -> None:
+    def __init__(
+        self,
+        store: MetadataStore,
+        get_state: Callable[[], ClusterState | None],
+        get_state_age_seconds: Callable[[], float],
+    ) -> None:
         self._store = store
         self._get_state = get_state
+        self._get_state_age_seconds = get_state_age_seconds
         # By credential ID: the state's `first_valid_number` when etcd had the site's record.
         self._confirmed_numbers: dict[str, int] = {}
 
@@ -20,6 +27,7 @@ class ReaderRegistry:
         """With a state, every route has already checked a named operator's record."""
         if (state := self._get_state()) is None:
             return False
+        check_list_age(self._get_state_age_seconds())
         number = state.first_valid_number  # increases with each loss
         if peer.access or self._confirmed_numbers.get(peer.credential_id, 0) == number:
             return True

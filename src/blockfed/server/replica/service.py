@@ -145,7 +145,7 @@ class Replica:
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.LIST_ANCESTORS, self._list_ancestors)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
-        readers = ReaderRegistry(store, self._get_state)
+        readers = ReaderRegistry(store, self._get_state, self._get_state_age_seconds)
         add_chunk_route(router, self._read_chunks, readers.is_registered)
         self.coordinator.add_routes(router)
         add_relay_routes(router, network, replicas, self.coordinator.election)
@@ -489,8 +489,11 @@ class Replica:
         state = self._get_state()
         return state.revoked_credentials if state else None
 
+    def _get_state_age_seconds(self) -> float:
+        return get_monotonic_time() - self._state_read_at
+
     def _check_peer(self, peer: Peer) -> None:
-        check_revocation(peer, self._get_revoked_ids(), get_monotonic_time() - self._state_read_at)
+        check_revocation(peer, self._get_revoked_ids(), self._get_state_age_seconds())
         if peer.access:
             self._check_registration(peer)
 

@@ -15,7 +15,7 @@ from blockfed.protocol.workers import (
     WorkerInfo,
 )
 from blockfed.security.grants import is_grant_authentic
-from blockfed.security.revocation import check_revocation
+from blockfed.security.revocation import check_list_age, check_revocation
 from blockfed.server.worker.shard import Shard
 
 
@@ -59,6 +59,7 @@ class WorkerState:
         check_revocation(peer, self.get_revoked_ids(), get_monotonic_time() - self._reconciled_at)
 
     async def is_reader_registered(self, peer: Peer) -> bool:
+        check_list_age(get_monotonic_time() - self._reconciled_at)  # infinite after a restart
         return self.reader_list_id is None or peer.credential_id in self._reader_credentials
 
     def check_grant(self, peer: Peer, grant: Grant) -> None:
