@@ -9,6 +9,10 @@
 **Fix.** `node reissue` first tells the leader that the node returns with the next credential ID. The worker then holds the level until it is upgraded, or that ID is revoked.
 It is a new endpoint, because a request may have no new field below the new level. Deferring the revocation was rejected on paper: the old key may be stolen.
 
+**What it missed.** An independent test of this fix, by a model, followed the manual for a copied key: `node revoke`, then `node reissue`. The level rose between them.
+The leader cannot tell that revocation from a retirement, and it was needed because `reissue` deferred the revocation of a key in use. `reissue --revoke-running` now does both, and the manual names it instead.
+A delay after each revocation was rejected on paper, because no duration covers the time between two commands.
+
 **Cost.** Below the leader's protocol version, one read of etcd each second. A reissued worker that never starts needs `node revoke`.
 A leader of 0.4.0 stores no reissue, and a backup of 0.3.0 lists no workers, so those cases remain.
 

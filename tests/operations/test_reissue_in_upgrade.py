@@ -1,5 +1,8 @@
 """A reissued worker's release is unknown until it starts, so it holds the feature level."""
 
+import shutil
+from types import SimpleNamespace
+
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.server.cluster.backup import write_backup
 from blockfed.server.cluster.backup_directory import read_snapshot, write_snapshot
@@ -53,3 +56,22 @@ def test_reissue_of_a_stopped_worker_does_not_raise_the_feature_level(tmp_path):
         assert get_level() == OLD_LEVEL
         reissued.start()
         wait_until(lambda: get_level() > OLD_LEVEL)
+
+
+def test_reissue_revokes_the_key_of_a_running_worker_on_request(tmp_path):
+    paths = write_federation_files(tmp_path)
+    with LocalCluster(*paths, tmp_path, replica_count=1, worker_count=3) as cluster:
+        kept, deferred, revoked = (worker.name for worker in cluster.workers)
+
+        def list_workers():
+            return {w.address.node for w in cluster.operator.get_status(TIMEOUT_SECONDS).workers}
+
+        wait_until(lambda: len(list_workers()) == 3)
+        directory, ignore = tmp_path / "operator-machine", shutil.ignore_patterns("data")
+        shutil.copytree(cluster.federation_directory, directory, ignore=ignore)
+        machine = SimpleNamespace(federation_directory=directory)
+        assert "still runs" in run_command(machine, "node", "reissue", deferred)
+        output = run_command(machine, "node", "reissue", revoked, "--revoke-running")
+
+        assert "Revoked the old key" in output
+        wait_until(lambda: list_workers() == {kept, deferred})

@@ -54,6 +54,10 @@ def reissue_node(
     address: Annotated[
         str | None, typer.Option("--host", metavar="HOST[:PORT]", help="Default: the old address.")
     ] = None,
+    revokes_running: Annotated[
+        bool,
+        typer.Option("--revoke-running", help="Revoke a worker's old key even while it is in use."),
+    ] = False,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = REISSUE_TIMEOUT_SECONDS,
 ) -> None:
@@ -62,7 +66,7 @@ def reissue_node(
     changed_paths, old_data_directory, previous_ids = expansion.reissue_node(
         directory, name, host, port
     )
-    print(_revoke_previous_keys(directory, name, previous_ids, timeout))
+    print(_revoke_previous_keys(directory, name, previous_ids, revokes_running, timeout))
     if old_data_directory:
         print(
             f"Moved the node's data/ to {old_data_directory}, so that no old disk is copied. Move "
@@ -89,7 +93,11 @@ def _print_uninformed_sites(directory: Path, timeout: float | None) -> None:
 
 
 def _revoke_previous_keys(
-    directory: Path, name: str, credential_ids: Sequence[str], timeout: float | None
+    directory: Path,
+    name: str,
+    credential_ids: Sequence[str],
+    revokes_running: bool,
+    timeout: float | None,
 ) -> str:
     """Return the message for the operator. A node that still serves may be needed for a quorum."""
     if not credential_ids:
@@ -98,7 +106,8 @@ def _revoke_previous_keys(
     try:
         with Operator(directory) as operator:
             status = operator.get_status(timeout)
-            if status.replicas.get(name) or any(w.address.node == name for w in status.workers):
+            is_running_worker = any(worker.address.node == name for worker in status.workers)
+            if status.replicas.get(name) or (is_running_worker and not revokes_running):
                 return f"{name} still runs. {deferred}"
             request = Revocation(name=name, credential_id=credential_ids[-1])
             try:
