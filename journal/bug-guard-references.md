@@ -83,6 +83,20 @@ A review, by a model, found that the third version still admitted faults that 0.
 exception needed another. Now the median of all samples stays. It can only be tripled, which is below a 1,000-fold fault, and the newest sites only turn a hold into a refusal.
 That deleted the window of S + 1 rounds and the second bound on steps.
 
+A fourth independent test, by a model, found a cosine restart that 0.4.0 counted: three of seven sites submit in every round, and the others in every tenth or twelfth.
+The downward reference refuses the three for one round, in which the block may then have too few contributors. All histories were rerun on five versions; these differ between the last three:
+
+| History | 0.4.0 | Third | **Now** | No downward reference | It also needs 10 medians of all samples |
+|---|---|---|---|---|---|
+| That restart, with either period | | 1 R | 1 R | | |
+| 1,000-fold fault after a 20-fold decay, beside absent sites | 1 H | | | 1 H | |
+| The same after a 100-fold or 1,000-fold decay | 1 H | | | 1 H | 1 H |
+| `norm_histories 20000 300`, in the columns above | 1,078, 234, 480, 81 | 1,072, 215, 512, 80 | 1,067, 217, 470, 79 | 1,069, 237, 480, 81 | 1,062, 218, 471, 80 |
+
+Every version, 0.4.0 too, refuses that restart for one round if all seven sites submit in every round. The rule was left unchanged, because no version is best in every row, and none can be:
+the restart has 2 to 3 medians of all samples and 650 of the newest, and the fault after a 1,000-fold decay has 1 and 1,000. Only the round's other updates separate them, and a verdict cannot use those.
+The refusal's message now names both references.
+
 **Cost.** A lasting fault of 100 to 300 medians at all of the newest sites passes once half of the active sites have it: it has the norms of the two 200-fold restarts above.
 A restart of over 300 medians of the newest sites is refused for one round, also where absent sites' high samples used to admit it.
 An honest growth of over 300 medians beside an absent majority has the norms of a 1,000-fold fault, and is refused for 25 rounds, as in 0.4.0.

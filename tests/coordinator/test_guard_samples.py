@@ -1,6 +1,7 @@
 """The expiry of the guard's samples, and its decisions while most of a block's sites are absent."""
 
 import json
+import math
 
 import pytest
 
@@ -231,6 +232,34 @@ def test_steps_above_200_medians_earn_no_higher_norm_limit():
 )
 def test_restart_of_a_schedule_gets_no_site_refused():
     assert create_block().commit_round([200] * 10) == {}
+
+
+def run_cosine_restart(slow_period):
+    """Return the results by round. Four of seven sites submit once in `slow_period` rounds."""
+    block = GuardedBlock(7)
+    rates = [(1 + math.cos(math.pi * (index % 20 + 0.5) / 20)) / 2 for index in range(40)]
+    return [
+        block.commit_round([rate] * (3 if index % slow_period else 7))
+        for index, rate in enumerate(rates)
+    ]
+
+
+@pytest.mark.parametrize("slow_period", [1, 10, 12])
+def test_cosine_restart_costs_at_most_its_own_round(slow_period):
+    results = run_cosine_restart(slow_period)
+
+    assert HELD not in results.pop(20).values()
+    assert not any(results)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="it has the norms of a 1,000-fold fault after a decay",
+)
+@pytest.mark.parametrize("slow_period", [10, 12])
+def test_cosine_restart_beside_slow_sites_gets_no_site_refused(slow_period):
+    assert not any(run_cosine_restart(slow_period))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the norms of a fault")
