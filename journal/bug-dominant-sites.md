@@ -24,7 +24,35 @@ a site that has dominated one of them is refused for its weight.
 The history checker had followed that version. It also took any hold for a withheld sum, and permitted any refusal after two rounds without outcomes in an incomplete history.
 It now derives each condition from the sites' records. With known weights it permits exactly the leader's refusals, which a test compares on random rounds.
 
+An independent test of that version, by a model, had 12 large sites that submit in turn: each held the block before every advance. All scenarios were then run on every version of the rule.
+The table has the advances in 24 rounds, with K = 3 and, unless the row says otherwise, three sites of weight 50.
+
+| Scenario | 0.4.0 | Every site judged | Only members judged | **Now** |
+|---|---|---|---|---|
+| One dominant site | 8 | 8 | 8 | 8 |
+| The same, with every second round empty | 0 | 4 | 4 | 4 |
+| Two dominant sites of different sizes; one beside a site with only buffers; two with 2,000 and 50 in alternation | 0 | 8 | 8 | 8 |
+| That alternation beside only two others | 0 | 0 | 0 | 0 |
+| Two sites with `min_contributors` 5 and 6 | 0 | 6 | 6 | 6 |
+| A second large site joins in round 3 | 0 | 22 | 21 | 21 |
+| All weights grow to the dominant one | 22 | 22 | 22 | 22 |
+| All weights fall 100-fold and recover | 8 | 3 | 8 | 8 |
+| After two holds by one site, three large sites replace all members | 22 | 9 | 22 | 22 |
+| 12 large sites in turn | 0 | 8 | 1 | **8** |
+| The same, each for two rounds | 6 | 8 | 6 | 6 |
+| After two holds by two sites, three large sites replace all members | 22 | 9 | 22 | **9** |
+| 12 sites with `min_contributors` 9 in turn | 0 | 8 | 1 | 1 |
+| Five sites that all have `min_contributors` 5, one absent for two rounds | 21 | 9 | 9 | 9 |
+| The same, and five more join | 22 | 9 | 22 | 22 |
+
+Now a weight is also judged if two sites have dominated, and its site was absent from the last hold. The two bold rows have the same ledger and the same first update in round 3,
+so no verdict that ignores the order of arrival is best in both. The first recurs for as long as the sites take turns, and the second ends after 13 rounds.
+The last three rows need each member's `min_contributors` in the ledger, which was not built.
+
+The same test showed that the checker explained two holds by updates without outcomes that were submitted after both, or that it counted in both.
+Such an update must now precede the first knowledge of the version, and two holds need 2K updates, of which two can dominate.
+
 **Cost.** The record of a withheld block has a share for each site. Sites can still dominate in turn below feature level 5, or beside fewer than K others.
-A dominant site can be refused for 12 rounds if the others have left. A large site that joins during the holds holds the block once, as in 0.4.0.
+A refusal can last for 13 rounds if the others have left or are refused too. A large site that joins after holds by a single site holds the block once, as in 0.4.0.
 
 **Test.** `tests/coordinator/test_dominant_sites.py`, and `tests/faults/test_masked_history.py`.

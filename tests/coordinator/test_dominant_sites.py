@@ -88,6 +88,24 @@ def test_site_that_joins_during_the_holds_holds_the_block_once():
     assert results[2:] == [(WITHHELD, ["site-3"]), (None, ["site-3", "new"])]
 
 
+@pytest.mark.parametrize(("repeat_count", "period"), [(1, 3), (2, 4), (3, 3)])
+@pytest.mark.parametrize("empty_round_count", [0, 1])
+def test_block_advances_beside_large_sites_that_submit_in_turn(
+    repeat_count, period, empty_round_count
+):
+    rounds = []
+    for index in range(12):
+        large = create_header(f"large-{index // repeat_count}", 900)
+        rounds += [[*create_headers(50, 50, 50), large]] + [[]] * empty_round_count
+
+    results = run_rounds(rounds)[:: 1 + empty_round_count]
+
+    assert [reason for reason, _ in results] == ([WITHHELD] * (period - 1) + [None]) * (
+        12 // period
+    )
+    assert not any(site.startswith("site") for _, sites in results for site in sites)
+
+
 def test_hold_for_another_reason_does_not_count():
     headers = create_headers(1000, 50, 50, 50, 500)
 
@@ -142,5 +160,32 @@ def test_site_that_has_dominated_is_accepted_with_a_low_weight():
 )
 def test_block_advances_if_it_needs_one_of_two_sites_that_dominate_in_turn():
     rounds = [create_headers(2000, 50, 50, 50), create_headers(50, 2000, 50, 50)] * 4
+
+    assert None in [reason for reason, _ in run_rounds(rounds)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the first of them looks like a large site in turn"
+)
+def test_large_sites_that_replace_all_members_after_two_dominant_sites_are_accepted():
+    rounds = [[*create_headers(50, 50, 50), create_header(site, 900)] for site in "ab"]
+
+    assert run_rounds([*rounds, create_headers(*[900] * 3, prefix="x")])[-1] == (None, [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the ledger has no member's min_contributors"
+)
+def test_sites_are_accepted_once_their_common_min_contributors_is_reached():
+    headers = [create_header(f"site-{index}", 50, min_contributors=5) for index in range(5)]
+
+    assert run_rounds([headers[:4], headers[:4], headers])[-1] == (None, [])
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a policy is judged only after its site's own hold"
+)
+def test_block_advances_beside_sites_with_a_high_min_contributors_that_submit_in_turn():
+    rounds = [[*create_headers(50, 50, 50), create_header(site, 50, 9)] for site in "abcdef"]
 
     assert None in [reason for reason, _ in run_rounds(rounds)]

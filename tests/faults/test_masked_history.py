@@ -203,6 +203,9 @@ def test_envelope_refusal_precedes_the_acceptance_and_is_final_until_a_retry(kin
         ),
         pytest.param([[100, 100, 100, 5000], [1, 1, 1, 50]], 100, {"P7"}, id="all_weights_fell"),
         pytest.param([DOMINATED, [10, 1000, 10, 10]], 100, set(), id="dominant_in_turn"),
+        pytest.param(
+            [[10, 1000, 10, 10], [10, 10, 1000, 10]], 1000, {"P7"}, id="member_beside_two_dominant"
+        ),
         pytest.param([[10, 1000, 10, 10]] * 2, 100, {"P7"}, id="dominant_for_the_first_time"),
         pytest.param([DOMINATED] * 2, 80, {"P7"}, id="no_longer_dominant"),
         pytest.param([DOMINATED, DOMINATED, []], 100, set(), id="empty_last_round"),
@@ -239,6 +242,29 @@ def test_site_that_was_in_neither_hold_is_not_refused(counts, is_complete):
     violations = check_history(PROBE.replace(is_masked=True), server.events)
 
     assert "P7" in {violation.promise for violation in violations}
+
+
+@pytest.mark.parametrize(
+    ("update_count", "is_submitted_late", "is_permitted"),
+    [(2, False, True), (1, False, False), (2, True, False)],
+)
+def test_updates_without_outcomes_explain_only_holds_that_they_can_be_in(
+    update_count, is_submitted_late, is_permitted
+):
+    server = ModelServer()
+    for _ in range(2 * is_submitted_late):
+        server.commit_version([])
+    for sequence in range(update_count):
+        for index, count in enumerate([1000, 10, 10, 10]):
+            fields = {"sequence": sequence, "base_version": 0, "example_counts": {"trunk": count}}
+            server.record_event(Submit(actor=f"site-{index}", **fields))
+    while server.latest < 2:
+        server.commit_version([])
+    server.refuse_update(*submit_updates(server, [1000]), "invalid_envelope")
+
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
+
+    assert ("P7" not in {violation.promise for violation in violations}) == is_permitted
 
 
 @pytest.mark.parametrize("seed", range(10))

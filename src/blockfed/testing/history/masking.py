@@ -15,8 +15,10 @@ MIN_LOST_WORKER_COUNT = 2  # an owner and its backup
 class _Member(NamedTuple):
     """An update in a block's sum. The history leaves its weight open between two bounds."""
 
+    key: UpdateKey
     update: Submit
     min_weight: float  # 0 if the update has no outcome, and may not be a member
+    min_weight_if_member: float
     max_weight: float
 
 
@@ -73,22 +75,29 @@ def may_withhold_sum(history: History, number: int, block: str, updates: Sequenc
 def may_exclude_update(history: History, number: int, block: str, update: Submit) -> bool:
     """Return whether the round after `number` may refuse `update`, so that `block` advances.
 
-    The block's last two or more rounds with K members must be holds with a dominant site, and this
-    site must have dominated one. The last must have K other members of which none dominates, and
-    `update` must dominate all of its members that remain without the dominant ones.
+    The block's last two or more rounds with K members must be holds with a dominant site. This
+    site must have dominated one, or else be absent from the last while two sites have dominated.
+    The last must have K other members of which none dominates, and `update` must dominate all of
+    its members that remain without the dominant ones.
     """
     weight = max(_list_weights(history, number + 1, block, update))
     min_count, site = history.rules.get_min_contributors(block), update.actor
     for last_number in _list_last_holds(history, number, block):
-        earlier_numbers = _collect_holds(history, last_number - 1, block)
-        if not earlier_numbers or not any(
-            member.update.actor == site
-            for hold_number in {last_number, *earlier_numbers}
-            for members in _list_sums(history, hold_number, block)
-            for member in _remove_balanced_members(members)
+        if not any(
+            _may_both_be_holds(history, (previous_number, last_number), block)
+            for previous_number in _list_last_holds(history, last_number - 1, block)
         ):
             continue
+        dominant_sites = {
+            member.key.site
+            for hold_number in {last_number, *_collect_holds(history, last_number - 1, block)}
+            for members in _list_sums(history, hold_number, block)
+            for member in _remove_balanced_members(members)
+        }
         sums = _list_sums(history, last_number, block)
+        is_member = any(member.update.actor == site and member.min_weight for member in sums[0])
+        if site not in dominant_sites and (is_member or len(dominant_sites) < 2):
+            continue
         for members in sums[: 1 if block in update.buffer_only_blocks else 2]:
             others = [member for member in members if member.update.actor != site]
             balanced = _find_balanced_members(members)
@@ -99,6 +108,26 @@ def may_exclude_update(history: History, number: int, block: str, update: Submit
             if _may_be_released(others, min_count) and _is_dominant(weight, min_total):
                 return True
     return False
+
+
+def _may_both_be_holds(history: History, numbers: tuple[int, int], block: str) -> bool:
+    """An update without an outcome is a possible member of several rounds, but was in only one."""
+    min_count = history.rules.get_min_contributors(block)
+    sums = [members for number in numbers for members in _list_sums(history, number, block)]
+    keys = {member.key for members in sums for member in members}
+    dominant_keys = {m.key for ms in sums for m in ms if _may_dominate_sum(m, ms, min_count)}
+    return len(keys) >= 2 * min_count and len(dominant_keys) >= 2
+
+
+def _may_dominate_sum(member: _Member, members: Sequence[_Member], min_count: int) -> bool:
+    """Return whether `member` can dominate the certain `members`, filled up to `min_count`."""
+    others = [other for other in members if other is not member]
+    weights = [other.min_weight for other in others if other.min_weight]
+    possible_weights = sorted(
+        other.min_weight_if_member for other in others if not other.min_weight
+    )
+    weights += possible_weights[: max(0, min_count - 1 - len(weights))]
+    return len(weights) + 1 >= min_count and _is_dominant(member.max_weight, sum(weights))
 
 
 def _is_dominant(weight: float, other_total: float) -> bool:
@@ -163,11 +192,14 @@ def _list_sums(history: History, number: int, block: str) -> list[list[_Member]]
     members = []
     for key, update in history.updates.items():
         outcome = history.outcomes.get(key)
-        is_possible = not (outcome or history.is_complete) and update.base_version < number
+        is_possible = not (outcome or history.is_complete) and (
+            max(update.base_version, history.find_known_number(update)) < number
+        )
         is_certain = outcome is not None and outcome.version_number == number
         if block in update.example_counts and (is_certain or is_possible):
             weights = _list_weights(history, number, block, update)
-            members.append(_Member(update, min(weights) if is_certain else 0, max(weights)))
+            min_weight = min(weights) if is_certain else 0
+            members.append(_Member(key, update, min_weight, min(weights), max(weights)))
     return [members, [m for m in members if block not in m.update.buffer_only_blocks]]
 
 

@@ -51,13 +51,13 @@ def describe_withholding(
 ) -> str | None:
     """Return why the update would hold a block that the previous members advance without it.
 
-    Only a site that was in one of the holds is judged, and by its weight only if it dominated one.
-    That includes the earlier holds, or two sites would hold the block in turn.
+    A policy is judged if its site was in one of the holds, and a weight if its site dominated one.
+    Once two sites have dominated, so is the weight of each site that is absent from the last hold:
+    large sites that submit in turn would otherwise each hold the block before every advance.
     """
     sums, share = find_withheld_sums(open_round.parent.ledger), limits.max_weight_share
     for section in header.sections:
-        withheld = sums.get(block := section.block)
-        if withheld is None or header.site not in withheld.max_shares:
+        if (withheld := sums.get(block := section.block)) is None:
             continue
         weights = {
             site: weight
@@ -72,18 +72,22 @@ def describe_withholding(
         if len(others) < max(min_count, limits.min_contributors):
             continue
         total = math.fsum(weight for site, weight in members.items() if site != header.site)
-        has_dominated = withheld.max_shares[header.site] > share
-        if header.min_contributors > len(members):
+        dominant_sites = {site for site, value in withheld.max_shares.items() if value > share}
+        is_weight_judged = header.site in dominant_sites or (
+            len(dominant_sites) > 1 and header.site not in withheld.weights
+        )
+        has_held = header.site in withheld.max_shares
+        if has_held and header.min_contributors > len(members):
             cause = f"its policy's min_contributors={header.min_contributors} is not reached"
             remedy = "lower that value, or omit the block"
-        elif has_dominated and section.weight > share * (total + section.weight):
+        elif is_weight_judged and section.weight > share * (total + section.weight):
             cause = f"it has over {share:.0%} of the weight"
             remedy = "ask the operator for a lower weight multiplier, or omit the block"
         else:
             continue
         return (
-            f"site {header.site!r} has held block {block!r} for all sites, because {cause}, so "
-            f"this round runs without it; {remedy}"
+            f"site {header.site!r} {'has held' if has_held else 'would hold'} block {block!r} for "
+            f"all sites, because {cause}, so this round runs without it; {remedy}"
         )
     return None
 
