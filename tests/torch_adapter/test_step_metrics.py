@@ -15,23 +15,23 @@ def test_metric_of_a_small_step_is_not_sent(federation, example_count, is_sent):
     with join_continuously(model, directory, {"rare": 100}, timeout=TIMEOUT) as site:
         train_step(model, 0)
         site.finish_step(example_count=40)
-        site.record_metrics({"logged_loss": 2.0})
+        site.record_metrics({"logged_loss": 2.0})  # of one micro-batch, or of a validation
         site.finish_step({"loss": 1.0}, example_count=example_count)
 
     (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
-    assert update.metrics == ({"loss": 1.0, "logged_loss": 2.0} if is_sent else {})
+    assert update.metrics == ({"loss": 1.0} if is_sent else {})
 
 
 def test_metric_that_names_a_modality_has_its_count():
     metrics = StepMetrics()
-    metrics.finish_step({"loss": 1, "pathology_loss": 2}, {"report": 30, "pathology": 1})
+    metrics.record_values({"loss": 1, "pathology_loss": 2}, {"report": 30, "pathology": 1})
 
     assert metrics.select_values(min_example_count=20) == {"loss": 1}
 
 
 def test_metric_outlasts_a_write_to_its_tensor():
     metrics, output = StepMetrics(), torch.tensor(1.0)
-    metrics.finish_step({"loss": output}, {})
+    metrics.record_values({"loss": output}, {})
     output.zero_()  # as the next replay of a CUDA graph does
 
     assert metrics.select_values(min_example_count=1) == {"loss": 1}

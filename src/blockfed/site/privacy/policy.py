@@ -209,7 +209,9 @@ class PolicyFile:
             )
         self.check_metrics(declaration.metrics)
         self.check_counts(declaration.example_counts)
-        self.check_counts(declaration.trained_counts)
+        self.check_counts(trained_counts := declaration.trained_counts)
+        blocks = [block for block in declaration.example_counts if block in trained_counts]
+        self.check_block_counts({block: trained_counts[block] for block in blocks})
         if declaration.envelope:
             for section in declaration.envelope.header.sections:
                 count = declaration.example_counts[section.block]
@@ -267,6 +269,20 @@ class PolicyFile:
                 f"the statistics of {names} are not allowed",
                 "Omit them, or add them to allowed_statistics",
             )
+
+    def check_block_counts(self, counts: Mapping[str, int]) -> None:
+        """`counts` has the examples that each sent block is known to have, where 0 is unknown."""
+        minimum = self.policy.min_example_count
+        for block, count in counts.items():
+            if count < minimum > 1:
+                self.refuse_egress(
+                    f"block {block!r} is known to have {count} examples, and the minimum is "
+                    f"{minimum}",
+                    "Count each step's examples of its modalities and labels, by example_count, "
+                    "count_examples or trained_counts; use more examples; or lower "
+                    "min_example_count",
+                    TooFewExamplesError,
+                )
 
     def check_counts(self, counts: Mapping[str, int]) -> None:
         minimum, multiple = self.policy.min_example_count, self.policy.round_counts_to

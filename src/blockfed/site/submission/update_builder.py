@@ -19,6 +19,7 @@ from blockfed.site.privacy.wide_chunks import NarrowChunkError, widen_chunks
 from blockfed.site.submission.outbox import Outbox, OutboxEntry
 from blockfed.site.updates.counts import (
     derive_trained_counts,
+    select_trained_counts,
     validate_step_count,
     validate_trained_counts,
 )
@@ -58,6 +59,10 @@ class UpdateBuilder:
         trained_counts = validate_trained_counts(schema, trained_counts or {})
         self._trained_counts = self._policy_file.policy.round_counts(trained_counts)
         self._policy_file.check_counts(self._trained_counts)
+        blocks = {name for name, count in example_counts.items() if count} - {
+            *profile.frozen_blocks
+        }
+        self._policy_file.check_block_counts(select_trained_counts(schema, trained_counts, blocks))
         self._example_counts = self._policy_file.policy.round_counts(example_counts)
         self._unrounded_counts = {str(name): str(count) for name, count in example_counts.items()}
         self._metrics = validate_metrics(metrics or {})

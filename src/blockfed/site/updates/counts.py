@@ -106,6 +106,18 @@ def validate_trained_counts(schema: Schema, trained_counts: Mapping[str, int]) -
     return {k: min(n, MAX_EXAMPLE_COUNT) for k, n in counts.items() if k not in private_blocks}
 
 
+def select_trained_counts(
+    schema: Schema, trained_counts: Mapping[str, int], blocks: Collection[str]
+) -> dict[str, int]:
+    """Return the count that the result of `validate_trained_counts` states for each of `blocks`."""
+    counts = {}
+    for block in (block for block in schema.blocks if block.name in blocks):
+        keys = [block.name] if block.name in trained_counts else block.modalities or [WHOLE_MODEL]
+        if own_counts := [trained_counts[key] for key in keys if key in trained_counts]:
+            counts[block.name] = min(own_counts)
+    return counts
+
+
 def validate_step_count(step_count: int | None) -> int | None:
     """Return `step_count` as an int, or None if it is unknown or zero."""
     if step_count is not None and validate_count("step_count", step_count) > MAX_STEP_COUNT:

@@ -70,6 +70,7 @@ class ContinuousCallback:
         with self._enter_site_call():
             self.site = self._block.enter_context(block)
         self._record_study_state(self.site)
+        self._record_row_shares(self.site, is_estimated=True)  # for an earlier job's progress
         # A trainer may take a step before it stops, which would change the final private blocks.
         blocks = {path: "all" for path, _ in module.named_parameters()}
         self._block.enter_context(mask_steps(module, blocks, lambda: ["all"] * self._is_finished))
@@ -94,6 +95,7 @@ class ContinuousCallback:
         assert self.site is not None, "start_training was not called"
         if self.is_finished:  # a trainer may continue to its minimum of epochs
             return
+        self._record_row_shares(self.site, is_estimated=example_count is None)
         if example_count is None:
             example_count = self.batch_counter.finish_step(self.site.example_counts)
         with self._enter_site_call():
@@ -117,6 +119,13 @@ class ContinuousCallback:
             self._block.close()
         else:
             self._block.__exit__(type(error), error, error.__traceback__)
+
+    def _record_row_shares(self, site: ContinuousSite, is_estimated: bool) -> None:
+        if site._ranks.is_owner:
+            shares = (
+                self.batch_counter.compute_shares(site.example_counts) if is_estimated else None
+            )
+            site._runner.progress.limiter.examples.row_shares = shares
 
     def _record_study_state(self, site: ContinuousSite) -> None:
         self._is_finished, path = site.is_finished, self._site_directory / FINISHED_FILE_NAME

@@ -196,7 +196,7 @@ class ContinuousSite:
             return
         step_counts = convert_step_examples(example_count, self.example_counts)
         self._is_ready = False
-        self._metrics.finish_step(metrics or {}, step_counts)
+        self._metrics.record_values(metrics or {}, step_counts)
         step_seconds = started_at - self._step_started_at
         termination.finish_step(step_seconds)
         action = self._ranks.run_on_owner(
@@ -227,8 +227,12 @@ class ContinuousSite:
         self._runner.copy_values()
 
     def record_metrics(self, metrics: Mapping[str, SupportsFloat]) -> None:
-        """Set training metrics of the next update, without counting a step."""
-        self._metrics.record_values(metrics)
+        """Set training metrics of the next update, without counting a step.
+
+        They may describe one micro-batch, one rank or a validation, so a policy with
+        `min_example_count` omits them.
+        """
+        self._metrics.record_values(metrics, {})
 
     def wait_for_upload(self) -> None:
         """Wait until the last update is accepted, for as long as the exit would."""

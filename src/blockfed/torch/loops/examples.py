@@ -6,7 +6,7 @@ They never change an update's weight, which is the count that the site declared.
 import logging
 import sys
 from collections.abc import Collection, Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 from torch.utils.data import BatchSampler
 
@@ -42,6 +42,21 @@ def convert_step_examples(example_count: StepExamples, declared_keys: Collection
     return dict.fromkeys(declared_keys, validate_count("example_count", example_count))
 
 
+class RowShares(NamedTuple):
+    """Of `row_count` rows, `counts` have each key."""
+
+    row_count: int
+    counts: Mapping[str, int]
+
+    def compute_certain_count(self, key: str, estimate: int) -> int:
+        """Return the examples of `key` if every row without it was among those of `estimate`."""
+        count = self.counts.get(key, 0)
+        if not count or len(self.counts) == 1:  # each row has the only key
+            return estimate
+        drawn_row_count = estimate * self.row_count // count
+        return max(0, min(estimate, drawn_row_count - (self.row_count - count)))
+
+
 class ExampleCounter:
     """Each block has its own counts, because a merge may keep, carry or discard its progress."""
 
@@ -50,6 +65,7 @@ class ExampleCounter:
         self.snapshot_counts: dict[str, Counts] = {}  # by block, until the merge
         self._stopped_blocks: set[str] = set()  # `counts` has all of their examples
         self.step_counts: Counts = {}  # since the last snapshot or merge
+        self.row_shares: RowShares | None = None  # from which the steps' counts are estimated
         self._schema = schema = binding.schema
         self._is_warning_due = any(
             schema.tensors[name].block in binding.permitted_blocks for name in schema.token_tables
@@ -57,7 +73,9 @@ class ExampleCounter:
 
     def count_step(self, counts: Counts) -> None:
         counts = validate_counts(self._schema, "example_count", counts)
-        self.step_counts = _add_counts(self.step_counts, add_modality_counts(self._schema, counts))
+        self.step_counts = _add_counts(
+            self.step_counts, counts | add_modality_counts(self._schema, counts)
+        )
         if self._is_warning_due and not counts:
             self._is_warning_due = False
             logger.warning(
@@ -87,6 +105,20 @@ class ExampleCounter:
         self.counts = self.list_block_counts()
         self.step_counts, self._stopped_blocks = {}, set()
 
+    def compute_known_counts(self, blocks: Collection[str]) -> Counts:
+        """Return the examples that the progress of each of `blocks` certainly has."""
+        known_counts = {}
+        for block in (config for config in self._schema.blocks if config.name in blocks):
+            counts, shares = self.get_block_counts(block.name), self.row_shares
+            is_named = block.name in list_explicit_blocks(self._schema, counts)
+            keys = [block.name] if is_named else [*block.modalities, *block.labels]
+            own_counts = {key: counts.get(key, 0) for key in keys}
+            if shares:
+                own_counts = {k: shares.compute_certain_count(k, n) for k, n in own_counts.items()}
+            largest_count = max(counts.values(), default=0)
+            known_counts[block.name] = min(own_counts.values(), default=largest_count)
+        return known_counts
+
     def compute_trained_counts(
         self, example_counts: Mapping[str, int], blocks: Mapping[str, int]
     ) -> Counts:
@@ -95,7 +127,8 @@ class ExampleCounter:
         A modality has the count of the block with the most progress. A block with less progress,
         or with counts by its name, gets an entry of its own.
         """
-        schema, block_counts = self._schema, {name: self.get_block_counts(name) for name in blocks}
+        schema = self._schema
+        block_counts = {x: add_modality_counts(schema, self.get_block_counts(x)) for x in blocks}
         limits = add_modality_counts(schema, {key: int(n) for key, n in example_counts.items()})
         totals: Counts = {}
         for counts in block_counts.values():
@@ -161,19 +194,22 @@ class BatchCounter:
     def finish_step(self, example_counts: Mapping[str, int]) -> StepExamples:
         start, stop = self._reported_row_count, self._row_count
         self._reported_row_count = stop
-        size, drawn_counts = self._compute_drawn_counts(example_counts)
+        size, drawn_counts = self.compute_shares(example_counts)
         counts = {key: stop * n // size - start * n // size for key, n in drawn_counts.items()}
         return counts if stop else None
 
-    def _compute_drawn_counts(self, counts: Mapping[str, int]) -> tuple[int, Mapping[str, int]]:
-        """Return a number of rows, and how many of them have each key."""
+    def compute_shares(self, counts: Mapping[str, int]) -> RowShares:
         largest_count = max(counts.values(), default=0)
         size = max(1, self._data_set_size, largest_count)
         if self._is_uniform or not self._epoch_size:
-            return size, counts
+            return RowShares(size, counts)
         if largest_count == self._epoch_size:  # the counts describe the sampler's rows
-            return largest_count, counts
-        if not self._has_warned and any(0 < count < size for count in counts.values()):
+            return RowShares(largest_count, counts)
+        if (
+            self._row_count
+            and not self._has_warned
+            and any(0 < count < size for count in counts.values())
+        ):
             self._has_warned = True
             logger.warning(
                 "the sampler draws %d of %d rows in an unknown way, so the examples of each "
@@ -183,7 +219,8 @@ class BatchCounter:
                 size,
             )
         omitted_count = max(0, size - self._epoch_size)
-        return size - omitted_count, {k: max(0, n - omitted_count) for k, n in counts.items()}
+        drawn_counts = {key: max(0, count - omitted_count) for key, count in counts.items()}
+        return RowShares(size - omitted_count, drawn_counts)
 
 
 def find_sampler(data_loader: object) -> object:

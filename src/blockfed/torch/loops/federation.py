@@ -432,7 +432,8 @@ class TrainingRound:
         progress.limiter.example_counts = dict(example_counts)
         if examples.step_counts or (not step_count and any(examples.counts.values())):
             trained_counts = examples.compute_trained_counts(example_counts, self.declared_counts)
-            update = replace(update, trained_counts=trained_counts)
+            known_counts = examples.compute_known_counts(self.declared_counts)
+            update = replace(update, trained_counts=trained_counts, known_counts=known_counts)
         else:
             progress.limiter.warn_without_examples()
         if not self.declared_counts:

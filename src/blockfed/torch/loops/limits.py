@@ -191,7 +191,9 @@ class TrainingLimiter:
         else:
             key = max(sizes, key=sizes.__getitem__, default="")
             if key not in seen:  # the sizes are by block, and the steps by modality
-                modalities = seen.keys() - list_explicit_blocks(schema, seen)
+                modalities = add_modality_counts(schema, seen).keys() - list_explicit_blocks(
+                    schema, seen
+                )
                 if not modalities & sizes.keys():
                     seen_count = max((seen[name] for name in modalities), default=0)
                     return seen_count / self._block_counts[block.name]

@@ -19,7 +19,12 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import Schema, TensorKind, format_names
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.site.client import Client, Submission
-from blockfed.site.privacy.policy import TooFewExamplesError, WithdrawnUpdateError, read_policy
+from blockfed.site.privacy.policy import (
+    PolicyFile,
+    TooFewExamplesError,
+    WithdrawnUpdateError,
+    read_policy,
+)
 from blockfed.site.submission.missing_base import UnknownOutcomeError
 from blockfed.site.submission.outbox import CorruptOutboxError
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
@@ -67,6 +72,7 @@ class Update:
     trained_counts: dict[str, int]  # for the example threshold
     unchanged_arrays: Arrays = field(default_factory=dict)  # of quantized parameters
     lost_keys: frozenset[str] = frozenset()  # of counts; a restore has removed their extension
+    known_counts: dict[str, int] = field(default_factory=dict)  # of the steps, by declared block
 
     @property
     def parameter_blocks(self) -> set[str]:
@@ -75,6 +81,7 @@ class Update:
     def start_upload(
         self, client: Client, arrays: Arrays, is_cancelled: Callable[[], bool]
     ) -> Submission:
+        PolicyFile(client.directory).check_block_counts(self.known_counts)
         return client.start_update(**self.build_arguments(arrays), is_cancelled=is_cancelled)
 
     def build_arguments(self, arrays: Arrays) -> dict[str, Any]:

@@ -71,7 +71,8 @@ class SnapshotProgress(SiteProgress):
             )
         weights, blocks = update.selection.example_counts, update.parameter_blocks
         trained_counts = examples.compute_trained_counts(example_counts, weights)
-        update = replace(update, trained_counts=trained_counts)
+        known_counts = examples.compute_known_counts(weights)
+        update = replace(update, trained_counts=trained_counts, known_counts=known_counts)
         self._example_counts = dict(example_counts)
         self._unsent_record = None  # if the copy fails, the buffer has neither state
         self._take_snapshot()

@@ -15,53 +15,41 @@ logger = logging.getLogger(__name__)
 
 class _Metric(NamedTuple):
     value: SupportsFloat
-    step_counts: list[Counts]  # of the steps that it may describe
+    counts: Counts  # empty if they are unknown
 
 
 class StepMetrics:
     def __init__(self) -> None:
         self._metrics: dict[str, _Metric] = {}
-        self._last_counts: list[Counts] = []  # of the last step, if there was one
-        self._adjacent_names: set[str] = set()  # recorded since that step
         self._logged_names: set[str] = set()
 
-    def record_values(self, values: Mapping[str, SupportsFloat]) -> None:
-        """They describe the last step or the next one, depending on the trainer's hooks."""
-        self._store_values(values, self._last_counts)
-        self._adjacent_names.update(values)
-
-    def finish_step(self, values: Mapping[str, SupportsFloat], counts: Counts) -> None:
-        for name in self._adjacent_names:
-            self._metrics[name].step_counts.append(counts)
-        self._last_counts, self._adjacent_names = [counts], set()
-        self._store_values(values, self._last_counts)
+    def record_values(self, values: Mapping[str, SupportsFloat], counts: Counts) -> None:
+        """`counts` are the examples from which `values` were computed."""
+        for name, value in values.items():
+            # A CUDA graph's next replay overwrites its outputs.
+            copy = value.detach().clone() if isinstance(value, Tensor) else value
+            self._metrics[name] = _Metric(copy, counts)
 
     def select_values(self, min_example_count: int) -> dict[str, SupportsFloat]:
         """Omit each metric that is not known to be computed from `min_example_count` examples."""
         names = {
             name
             for name, metric in self._metrics.items()
-            for counts in metric.step_counts or [{}]
-            if _count_examples(name, counts) < min_example_count > 1
+            if _count_examples(name, metric.counts) < min_example_count > 1
         }
         if new_names := names - self._logged_names:
             self._logged_names |= new_names
             logger.warning(
-                "metrics %s are not sent while their step's example_count is missing or below the "
-                "policy's min_example_count=%d",
+                "metrics %s are not sent, because their example count is unknown or below the "
+                "policy's min_example_count=%d; only finish_step(metrics, example_count=...) "
+                "states it",
                 format_names(new_names),
                 min_example_count,
             )
         return {name: metric.value for name, metric in self._metrics.items() if name not in names}
 
     def clear_values(self) -> None:
-        self._metrics, self._adjacent_names = {}, set()
-
-    def _store_values(self, values: Mapping[str, SupportsFloat], step_counts: list[Counts]) -> None:
-        for name, value in values.items():
-            # A CUDA graph's next replay overwrites its outputs.
-            copy = value.detach().clone() if isinstance(value, Tensor) else value
-            self._metrics[name] = _Metric(copy, list(step_counts))
+        self._metrics = {}
 
 
 def _count_examples(name: str, counts: Counts) -> int:

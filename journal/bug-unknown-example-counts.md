@@ -1,0 +1,25 @@
+# A block or metric of one example passed `min_example_count`
+
+**Found by** an independent test of the connectors, by a model. Release 0.4.0 has both bugs too.
+
+| Symptom, with a minimum of 20 | Cause |
+|---|---|
+| A version was one slide's exact input, if Lightning's estimate of the slides was 0, or `finish_step()` had no count. | The policy let a trained count of 0 pass, also beside a declared block. |
+| The ledger had one slide's loss, under gradient accumulation, under DDP, and for a validation of one patient. | A logged value got the count of the adjacent steps. |
+
+**Fix.** With a minimum above 1, a block or metric is sent only if its own count is known and reaches it.
+
+- A loop computes each declared block's count from the steps in that block's progress, by its modalities and labels. A missing count is 0. The update is then kept like a held one.
+- A trainer's estimate counts only as far as it is certain: the drawn rows, less all rows of the data set that lack the key. A sorted data set can put one slide among rows whose share is 21.
+- `Client` refuses a block whose `trained_counts` are 0.
+- Only `finish_step(metrics, example_count=...)` states a metric's count. The attribution of logged values to steps is deleted, which also covers Hugging Face's `eval_loss`.
+
+**Rejected.** Giving a logged value the size of one micro-batch: its name does not show whether it describes training, a validation or the labelled rows.
+Raising for an estimate: Hugging Face's callback sees no batch, so such a site could not train at all.
+
+**Cost.** None at the default policy. With a minimum, a trainer's callback sends no training metric, and a continuous loop without counts sends nothing; both warn.
+If some rows lack a modality and there is no `count_examples`, an update needs almost a whole epoch.
+
+**What remains.** The counts that a program states are trusted. If the minimum is raised after an update was stored, the resend compares the declaration's counts, where a modality's 0 still passes.
+
+**Tests.** `test_known_counts.py` and `test_step_metrics.py` in `tests/torch_adapter/`.

@@ -1,0 +1,94 @@
+"""With `min_example_count`, a block is sent only if its own examples are known to reach it."""
+
+from types import SimpleNamespace
+
+import pytest
+import torch
+from torch.utils.data import DataLoader
+
+from blockfed import Client, PolicyError
+from blockfed.torch import join_continuously, join_federation
+from blockfed.torch.loops.callback import ContinuousCallback
+from blockfed.torch.loops.examples import ExampleCounter
+from tests.torch_adapter.models import MultimodalModel, make_version, train_model
+
+COUNTS = {"report": 3000, "xray": 300}
+LABEL_CONFIG = """
+name = "test"
+blocks = [
+    { name = "xray", tensors = ["xray"], modalities = ["xray"] },
+    { name = "head", tensors = ["head"], modalities = ["xray"], labels = ["relapse"] },
+]
+"""
+
+
+@pytest.fixture
+def directory(enroll_site):
+    directory = enroll_site()
+    (directory / "policy.toml").write_text("min_example_count = 20")
+    return directory
+
+
+def commit_sent_update(cluster):
+    """Return whether there was one."""
+    if is_sent := bool(cluster.operator.get_status().update_counts.get("accepted")):
+        cluster.close_round(timeout=60)
+    return is_sent
+
+
+@pytest.mark.parametrize(
+    ("example_count", "is_sent"),
+    [({"report": 64, "xray": 20}, True), ({"report": 64}, False), (None, False)],
+)
+def test_continuous_loop_sends_only_counted_blocks(cluster, directory, example_count, is_sent):
+    with join_continuously(model := MultimodalModel(), directory, COUNTS, timeout=60) as site:
+        train_model(model)
+        site.finish_step(example_count=example_count)
+
+    assert commit_sent_update(cluster) == is_sent
+
+
+def test_round_loop_sends_no_block_with_the_step_count_zero(directory):
+    model = MultimodalModel()
+    for training_round in join_federation(model, directory, round_count=1, timeout=10):
+        train_model(model)
+        training_round.finish_step(COUNTS, example_count={"report": 64, "xray": 0})
+        assert training_round.submit(COUNTS) is None
+
+
+@pytest.mark.parametrize(
+    ("counts", "row_count", "is_sent"),
+    [
+        (COUNTS, 8, False),
+        (COUNTS, 1000, False),  # the estimate is 100 images, and a sorted data set may give 1
+        (COUNTS, 2720, True),
+        ({"report": 3000, "xray": 3000}, 20, True),
+    ],
+)
+def test_estimate_counts_as_far_as_it_is_certain(cluster, directory, counts, row_count, is_sent):
+    callback = ContinuousCallback(directory, counts, timeout=60)
+    callback.start_training(model := MultimodalModel(), DataLoader(range(3000)))
+    train_model(model)
+    callback.batch_counter.add_batch(row_count)
+    callback.finish_step()
+    callback.end_training()
+
+    assert commit_sent_update(cluster) == is_sent
+
+
+def test_client_sends_no_block_with_the_trained_count_zero(directory):
+    with Client(directory) as client:
+        base = client.fetch_version()
+        block = next(x.name for x in client.get_schema().blocks if x.modalities == ("xray",))
+        with pytest.raises(PolicyError, match="known to have 0 examples"):
+            client.submit_update(base, base.tensors, {block: 300}, trained_counts={"xray": 0})
+
+
+def test_head_has_the_count_of_its_label():
+    schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, LABEL_CONFIG)
+    counter = ExampleCounter(SimpleNamespace(schema=schema))
+    counter.count_step({"xray": 64, "relapse": 1})
+
+    assert counter.compute_known_counts(["xray", "head"]) == {"xray": 64, "head": 1}
+    weights = {"xray": 300, "head": 30}
+    assert counter.compute_trained_counts({"xray": 300, "relapse": 30}, weights) == {"xray": 64}
