@@ -11,7 +11,7 @@
 
 - A loop computes each declared block's count from the steps in that block's progress, by its modalities and labels. A missing count is 0. The update is then kept like a held one.
 - A trainer's estimate counts only as far as it is certain: the drawn rows, less all rows of the data set that lack the key. A sorted data set can put one slide among rows whose share is 21.
-- `Client` refuses a block whose `trained_counts` are 0.
+- `Client` refuses a block whose `trained_counts` are 0, also in a stored update.
 - Only `finish_step(metrics, example_count=...)` states a metric's count. The attribution of logged values to steps is deleted, which also covers Hugging Face's `eval_loss`.
 
 **Rejected.** Giving a logged value the size of one micro-batch: its name does not show whether it describes training, a validation or the labelled rows.
@@ -20,6 +20,6 @@ Raising for an estimate: Hugging Face's callback sees no batch, so such a site c
 **Cost.** None at the default policy. With a minimum, a trainer's callback sends no training metric, and a continuous loop without counts sends nothing; both warn.
 If some rows lack a modality and there is no `count_examples`, an update needs almost a whole epoch.
 
-**What remains.** The counts that a program states are trusted. If the minimum is raised after an update was stored, the resend compares the declaration's counts, where a modality's 0 still passes.
+**What remains.** The counts that a program states are trusted. If the minimum is raised after an update was stored, the resend has only the declaration's counts, which include estimates and lack labels.
 
 **Tests.** `test_known_counts.py` and `test_step_metrics.py` in `tests/torch_adapter/`.

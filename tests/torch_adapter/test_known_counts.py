@@ -92,3 +92,15 @@ def test_head_has_the_count_of_its_label():
     assert counter.compute_known_counts(["xray", "head"]) == {"xray": 64, "head": 1}
     weights = {"xray": 300, "head": 30}
     assert counter.compute_trained_counts({"xray": 300, "relapse": 30}, weights) == {"xray": 64}
+
+
+def test_stored_update_with_the_trained_count_zero_is_withdrawn(enroll_site):
+    client = Client(directory := enroll_site())
+    base = client.fetch_version()
+    block = next(x.name for x in client.get_schema().blocks if x.modalities == ("xray",))
+    client.submit_update(base, base.tensors, {block: 300}, trained_counts={"xray": 0})
+    client.close(persist=False)
+
+    (directory / "policy.toml").write_text("min_example_count = 20")
+    with Client(directory) as client, pytest.raises(PolicyError, match="known to have 0 examples"):
+        client.pending_submissions[0].wait_until_accepted(60)

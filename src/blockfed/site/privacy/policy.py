@@ -209,9 +209,7 @@ class PolicyFile:
             )
         self.check_metrics(declaration.metrics)
         self.check_counts(declaration.example_counts)
-        self.check_counts(trained_counts := declaration.trained_counts)
-        blocks = [block for block in declaration.example_counts if block in trained_counts]
-        self.check_block_counts({block: trained_counts[block] for block in blocks})
+        self.check_counts(declaration.trained_counts)
         if declaration.envelope:
             for section in declaration.envelope.header.sections:
                 count = declaration.example_counts[section.block]

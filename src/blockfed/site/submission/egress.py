@@ -17,12 +17,13 @@ from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.sites import Declaration, Refusal, Telemetry
 from blockfed.protocol.statistics import StatisticsReport
-from blockfed.site.pinned_profile import pin_profile
+from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
 from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record
 from blockfed.site.privacy.policy import PolicyError, PolicyFile
 from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
+from blockfed.site.updates.counts import select_trained_counts
 
 
 class EgressGuard:
@@ -54,6 +55,8 @@ class EgressGuard:
         """
         policy_file = PolicyFile(self._directory, is_resend)
         policy_file.check_declaration(record.declaration)
+        if policy_file.policy.min_example_count > 1:
+            self._check_trained_counts(policy_file, record.declaration)
         policy_file.check_lookup_tables(record.changed_tables)
         if not is_charged:
             self._check_epsilon(policy_file, record.declaration, is_resend)
@@ -166,6 +169,13 @@ class EgressGuard:
         if (allowed_names := policy_file.policy.allowed_telemetry) is not None:
             figures = {name: value for name, value in figures.items() if name in allowed_names}
         return Telemetry(**figures) if figures else None
+
+    def _check_trained_counts(self, policy_file: PolicyFile, declaration: Declaration) -> None:
+        if profile := self._pinned_profile or read_pinned_profile(self._directory):
+            counts, blocks = declaration.trained_counts, declaration.example_counts
+            policy_file.check_block_counts(
+                select_trained_counts(profile.layout.schema, counts, blocks)
+            )
 
     def _check_epsilon(
         self, policy_file: PolicyFile, declaration: Declaration, is_resend: bool = False
