@@ -25,3 +25,20 @@ With 4 sites, 10 metrics, and a status request in each round, the leader used 18
 That includes every change since 0.4.0, among them the status's selection of the best versions.
 
 **Test.** `test_counts_by_metric_take_one_report`, and `tests/coordinator/test_comparisons.py`.
+
+## With each site's value of every metric
+
+`python -m benchmarks.evaluation_memory DIRECTORY --rounds N` retains every version. The leader's memory in MB, against a documented 306, in single runs at a load average of 60 to 135:
+
+| | Round 36 | Its backup | Its failover | Its revocation | Round 80 | Its backup | Its failover | Its revocation |
+|---|---|---|---|---|---|---|---|---|
+| Before, with the values of no metric | 287 | 293 | 297 | 276 | | | | |
+| 6 bytes for each value, and one array for each ledger | About 289 | | | | 317 at round 67 | | | |
+| And one malloc arena | 253 and 261 | 276 | 272 | 276 | 284 | 303 | 312 | 363 |
+
+We expected the many small arrays to fragment the heap, but merging them only paid for the new values. The process's mappings showed the cause: the log's and the collector's threads started before
+`M_ARENA_MAX` was set, and each of their arenas kept 20 to 47 MB of freed ledgers. `tests/replica/test_malloc_arenas.py` checks that. The effect on a commit's duration was not measured.
+
+With 36 versions, a backup took 5.9 s, a failover 6.3 s, and `--best` 0.8 to 1.6 s, against 0.2 to 0.5 s before. After a revocation `--best` took 14 s, and 46 s with 80 versions.
+
+**Still open.** With 80 versions, a revocation keeps each version's values twice, and a new leader caches 35 old ledgers' reports and 8 records. Sharing the values between both variants was not tried.

@@ -1,7 +1,9 @@
-"""A best version that the remaining reports do not show. See docs/known-issues.md."""
+"""The best version: gaps in the reports, and the cost of a revocation."""
 
 import pytest
 
+from blockfed.model.evaluation import EvaluationReport
+from blockfed.server.coordinator.state import evaluations
 from tests.control.test_best_version_lineage import commit_and_evaluate
 from tests.control.test_best_version_retention import clients, cluster  # noqa: F401
 from tests.model.test_best_versions import check_best_version, summarize_values
@@ -23,3 +25,16 @@ def test_version_that_a_site_skipped_as_its_failure_began_is_not_the_best():
     values = [[75, 75, 75, 90], [75.1, 75.1, 75.1], [75.2, 75.2, 75.2, 55]]
 
     check_best_version(summarize_values(values, [9] * 4), 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_revocation_does_not_double_the_values_in_the_leader():
+    reports = [
+        EvaluationReport(site=str(i), version_number=0, example_count=9, metrics={"auc": 0.5})
+        for i in range(400)
+    ]
+    inputs = evaluations._SummaryInputs(frozenset({"0"}), 200, [0], [], None)
+
+    variants = evaluations._summarize_variants(reports, inputs, None)
+
+    assert len({id(summaries["auc"].samples.values) for summaries in variants}) == 1
