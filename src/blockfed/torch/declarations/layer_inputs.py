@@ -195,7 +195,7 @@ class LayerInputs:
             elif _has_varied_rows(value):
                 self._varied_keys.add(key)
             else:
-                pattern = _collapse_axes(value.detach()).flatten()
+                pattern = _collapse_axes(value.detach()).resolve_conj().resolve_neg().flatten()
                 prefix = convert_to_array(pattern[:MAX_HASHED_SIZE]).tobytes()
                 digest = xxhash.xxh3_64_intdigest(prefix), int(compute_checksum(pattern))
                 is_blank = pattern.numel() <= MAX_CHANNEL_COUNT < value.numel()
