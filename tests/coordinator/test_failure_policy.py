@@ -9,6 +9,7 @@ import pytest
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.workers import WorkerReport
+from blockfed.server.coordinator.rules.failure_policy import Evidence, Fault
 from tests.coordinator.test_suspension import create_pool
 from tests.virtual_time import run_in_virtual_time
 
@@ -64,6 +65,16 @@ def test_only_an_unusual_silence_of_one_machine_moves_chunks(pauses, seconds, ex
 
 def test_all_processes_of_a_silent_machine_are_suspects():
     assert list_eligible_names([("a", 9.5, 15), ("b", 9.5, 15)], 12.3, machines="xxy") == "c"
+
+
+@pytest.mark.parametrize(("is_waiting", "expected_fault"), [(False, None), (True, Fault.STRAGGLER)])
+def test_silence_is_a_pause_only_during_a_request(is_waiting, expected_fault):
+    worker, faults = Evidence(SimpleNamespace(machine="a"), REPORT), []
+    for _ in range(3):
+        worker.advance_time(1, is_waiting=is_waiting)
+        faults.append(worker.record_answer([worker], worker_timeout=1.5))
+
+    assert faults == [None, None, expected_fault]
 
 
 def test_worker_without_a_replacement_is_no_suspect():

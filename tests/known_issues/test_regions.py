@@ -11,7 +11,9 @@ from blockfed import Client
 from blockfed.protocol import sites, workers
 from blockfed.server.coordinator.updates import submission
 from blockfed.testing import LocalCluster
+from tests.deterministic import test_voided_resends as resends
 from tests.deterministic.regions import create_region_config, run_with_regions
+from tests.deterministic.test_accepted_updates import close_round
 from tests.deterministic.test_group_faults import accept_all_sites
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
@@ -96,6 +98,21 @@ def test_conflicting_updates_that_cannot_wait_hold_no_block(monkeypatch):
     run_with_regions(0, config, scenario)
 
     assert "region_policy" not in hold_reasons
+
+
+def test_voided_update_at_max_staleness_counts_after_a_resend_longer_than_a_round(monkeypatch):
+    counted_sites = set()
+
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        resends.delay_next_upload(simulation, monkeypatch, "site-5", 2 * resends.DURATION_SECONDS)
+        await resends.void_all_groups(simulation)
+        counted_sites.update((await close_round(simulation, number)).ledger.updates_by_site)
+        await set_paused(simulation, False)
+
+    resends.run_scenario(scenario, max_staleness=0)
+
+    assert "site-5" in counted_sites
 
 
 def test_persisted_update_counts_although_its_region_stays_lost():

@@ -95,7 +95,9 @@ class Evidence:
         others = (w for w in workers if w.info.machine != self.info.machine)
         is_common = any(2 * w.peak_waiting_seconds > self.waiting_seconds for w in others)
         is_long = self.silent_seconds >= SUSPECT_SILENCE_RATIO * worker_timeout
-        if self.report and is_long and not is_common:
+        # An idle worker is also silent between two requests.
+        is_late = self.waiting_seconds > OVERDUE_RATIO * worker_timeout
+        if self.report and is_long and is_late and not is_common:
             self.paused_seconds += self.silent_seconds
         self.peak_latency_seconds = self.peak_waiting_seconds
         self.silent_seconds, self.waiting_seconds, self.is_suspect = 0, 0, False
