@@ -91,3 +91,11 @@ The leader now keeps each site's value of every metric, as 6 bytes, and sends on
 after a failover it had silently compared means. [The memory](bug-per-class-metrics.md) is measured separately.
 
 **Test.** `tests/model/test_best_versions.py`, `test_each_metric_is_compared_at_the_same_sites`, and the steering schedules, which set `stopping.metric` in two of three.
+
+## An upgrade deleted the best version
+
+**Found by** an independent test of that rule, by a model. A site skipped version 5 and failed from version 6 on. The comparisons formed a cycle, and retention deleted versions 4 and 5; 0.4.0 kept both.
+
+**Fix.** Retention also applies its rules to the plain means, with slots of their own. **Cost.** Up to `best_versions` further final versions, only where attendance or counts vary.
+
+**Test.** `test_retention_keeps_the_best_mean_whatever_the_sites_show`.

@@ -135,7 +135,7 @@ def test_each_metric_is_compared_at_the_same_sites(cluster):
         rows = cluster.operator.compare_versions(timeout=60).list_rows("auc")
         assert [row.version_number for row in rows if row.is_best] == [3]
         assert cluster.operator.find_best_version("auc", timeout=60) == 3
-        assert cluster.operator.get_status(60).best_versions == (3,)
+        assert cluster.operator.get_status(60).best_versions == (2, 3)  # 2 has the best mean
         cluster.replicas[0].kill()
         cluster.replicas[0].start()
 

@@ -287,3 +287,13 @@ def test_retention_keeps_what_best_selects_under_random_attendance():
         retained = select_retained_versions(summaries, summaries, (), 9, 1, stopping)
 
         assert EvaluationTable(summaries, frozenset(retained)).find_best_version("acc") == expected
+
+
+@pytest.mark.parametrize("max_count", [1, 16])
+def test_retention_keeps_the_best_mean_whatever_the_sites_show(max_count):
+    """The last site skips version 5, and then fails."""
+    values = [[70 + min(n, 5) + max(n - 5, 0) / 50] * 3 for n in range(46)]
+    values = [[*x, x[0] if n < 5 else None if n == 5 else 55] for n, x in enumerate(values)]
+    summaries = {n: x for n, x in summarize_values(values, [9] * 4).items() if n >= 5}
+
+    assert 5 in select_retained_versions(summaries, summaries, (), 100, max_count)

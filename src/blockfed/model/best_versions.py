@@ -155,7 +155,8 @@ def select_retained_versions(
 
     `summaries` has the versions that `--best` compares. The final and the provisional versions each
     get `max_count` slots. `recent_numbers` are retained anyway, so they need none as alternatives.
-    The alternatives of `stopping.metric` have further slots.
+    The alternatives of `stopping.metric` have further slots, and so do the best plain means,
+    because a comparison by site can only estimate an absent site's value.
     """
     last_final = latest_number - MAX_REPORT_DELAY_ROUNDS
     final_numbers = {n for n in stored_numbers if n <= last_final}
@@ -178,7 +179,7 @@ def select_retained_versions(
     primary = {n: {metric: value[metric]} for n, value in summaries.items() if metric in value}
     return {
         number
-        for variant in (summaries, primary)
+        for variant in (summaries, primary, _remove_samples(summaries), _remove_samples(primary))
         for candidates, list_alternatives in (
             (final_numbers, _list_pareto_front),
             (stored_numbers, list_provisional_alternatives),
@@ -186,6 +187,13 @@ def select_retained_versions(
         for number in select_best_versions(
             variant, metric_names, max_count, candidates, list_alternatives, stopping
         )
+    }
+
+
+def _remove_samples(summaries: Mapping[int, Summaries]) -> dict[int, Summaries]:
+    return {
+        number: {name: summary.replace(samples=None) for name, summary in value.items()}
+        for number, value in summaries.items()
     }
 
 
