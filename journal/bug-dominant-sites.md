@@ -42,12 +42,13 @@ The table has the advances in 24 rounds, with K = 3 and, unless the row says oth
 | The same, each for two rounds | 6 | 8 | 6 | 6 |
 | After two holds by two sites, three large sites replace all members | 22 | 9 | 22 | **9** |
 | 12 sites with `min_contributors` 9 in turn | 0 | 8 | 1 | 1 |
-| Five sites that all have `min_contributors` 5, one absent for two rounds | 21 | 9 | 9 | 9 |
+| Five sites that all have `min_contributors` 5, one absent for two rounds | 21 | 9 | 9 | 22 |
 | The same, and five more join | 22 | 9 | 22 | 22 |
 
 Now a weight is also judged if two sites have dominated, and its site was absent from the last hold. The two bold rows have the same ledger and the same first update in round 3,
 so no verdict that ignores the order of arrival is best in both. The first recurs for as long as the sites take turns, and the second ends after 13 rounds.
-The last three rows need each member's `min_contributors` in the ledger, which was not built.
+The table also showed that sites with a common `min_contributors` were all refused, because each counted among the K others that would advance the block.
+The record now has each member's value, and those K must meet their own policies. Sites with a high value that submit in turn still each hold the block once.
 
 The same test showed that the checker explained two holds by updates without outcomes that were submitted after both, or that it counted in both.
 Such an update must now precede the first knowledge of the version, and two holds need 2K updates, of which two can dominate.

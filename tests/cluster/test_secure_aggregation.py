@@ -529,3 +529,19 @@ def test_worker_refuses_a_narrow_frame_of_a_wide_chunk(masked):
 
     with pytest.raises(RequestError, match=f"expected {2 * frame.payload.nbytes} "):
         masked.raw_site.send_frames(plan, [frame])
+
+
+def test_sites_are_accepted_once_their_common_min_contributors_is_reached(tmp_path):
+    with start_federation(tmp_path) as federation, ExitStack() as stack:
+        for index, directory in enumerate(federation.directories):
+            federation.clients[index].close()
+            path = directory / "policy.toml"
+            path.write_text(f"min_contributors = {SITE_COUNT}\n{path.read_text()}")
+            federation.clients[index] = stack.enter_context(Client(directory))
+        hold_reasons = []
+        for site_count in (SITE_COUNT - 1, SITE_COUNT - 1, SITE_COUNT):
+            for index in range(site_count):
+                federation.submit_update(index)
+            hold_reasons.append(federation.close_round())
+
+    assert hold_reasons == [["mask_sum_withheld"] * 2] * 2 + [[None, None]]

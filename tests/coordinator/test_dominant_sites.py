@@ -55,7 +55,8 @@ def run_rounds(rounds):
         ]
         health = BlockHealth(hold_reason=find_hold_reason(members))
         ledger = Ledger(updates=updates, blocks={BLOCK.name: health})
-        parent = dominant_sites.record_withheld_sums(parent, ledger)
+        min_counts = {header.site: header.min_contributors for header in members}
+        parent = dominant_sites.record_withheld_sums(parent, ledger, min_counts)
         results.append((health.hold_reason, [x.site for x in headers if x not in members]))
     return results
 
@@ -173,9 +174,6 @@ def test_large_sites_that_replace_all_members_after_two_dominant_sites_are_accep
     assert run_rounds([*rounds, create_headers(*[900] * 3, prefix="x")])[-1] == (None, [])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the ledger has no member's min_contributors"
-)
 def test_sites_are_accepted_once_their_common_min_contributors_is_reached():
     headers = [create_header(f"site-{index}", 50, min_contributors=5) for index in range(5)]
 

@@ -98,6 +98,7 @@ class WithheldSum(Record):
     weights: dict[str, float]  # by site
     # By member of any of the holds: it dominated one if this exceeds `max_weight_share`.
     max_shares: dict[str, float] = {}
+    min_contributors: dict[str, int] = {}  # by site, from its policy
     buffer_only_sites: tuple[str, ...] = ()
 
 

@@ -185,7 +185,9 @@ async def _build_record(
         }
         ledger = ledger.replace(blocks=ledger.blocks | held_blocks)
     if context.state_store.state.feature_level >= 5:
-        ledger = record_withheld_sums(previous.ledger, ledger)
+        members = context.state_store.round.table.members.items()
+        min_counts = {site: m.envelope.header.min_contributors for site, m in members if m.envelope}
+        ledger = record_withheld_sums(previous.ledger, ledger, min_counts)
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(
         parent,

@@ -19,13 +19,20 @@ MIN_CONSECUTIVE_HOLDS = 2  # a single hold may be due to which sites took part
 MAX_SKIPPED_ROUNDS = 12  # slow sites reach K only in some rounds; absent ones must not count
 
 
-def record_withheld_sums(parent: Ledger, ledger: Ledger) -> Ledger:
-    """Return `ledger` with `withheld_sums`. A round with too few contributors changes no count."""
+def record_withheld_sums(parent: Ledger, ledger: Ledger, min_counts: Mapping[str, int]) -> Ledger:
+    """Return `ledger` with `withheld_sums`. A round with too few contributors changes no count.
+
+    `min_counts` has the `min_contributors` of each member's policy.
+    """
     sums = {} if ledger.blocks else dict(parent.withheld_sums)
     for name, health in ledger.blocks.items():
         previous = parent.withheld_sums.get(name)
         if health.hold_reason is HoldReason.MASK_SUM_WITHHELD:
             current = _describe_sum(ledger, name, 1)
+            member_counts = {
+                site: min_counts[site] for site in current.weights if site in min_counts
+            }
+            current = current.replace(min_contributors=member_counts)
             sums[name] = _append_hold(previous, current) if previous else current
         elif (
             health.hold_reason is HoldReason.TOO_FEW_CONTRIBUTORS
@@ -65,8 +72,8 @@ def describe_withholding(
             if section.kind is TensorKind.BUFFER or site not in withheld.buffer_only_sites
         }
         members = _remove_dominant_sites(weights, share)
-        others = _remove_dominant_sites(
-            {s: w for s, w in weights.items() if s != header.site}, share
+        others = _find_releasable_sites(
+            {s: w for s, w in weights.items() if s != header.site}, share, withheld.min_contributors
         )
         min_count = settings.get_min_contributors(open_round.layout.blocks[block].config)
         if len(others) < max(min_count, limits.min_contributors):
@@ -121,6 +128,17 @@ def _compute_shares(weights: Mapping[str, float]) -> dict[str, float]:
     totals = accumulate(weights[site] for site in sites)
     shares = [weights[site] / total for site, total in zip(sites, totals, strict=True)]
     return dict(zip(reversed(sites), accumulate(reversed(shares), min), strict=True))
+
+
+def _find_releasable_sites(
+    weights: Mapping[str, float], max_share: float, min_counts: Mapping[str, int]
+) -> Mapping[str, float]:
+    """Return the largest subset of `weights` that has no dominant site and meets every policy."""
+    while True:
+        members = _remove_dominant_sites(weights, max_share)
+        weights = {s: w for s, w in members.items() if min_counts.get(s, 0) <= len(members)}
+        if len(weights) == len(members):
+            return weights
 
 
 def _remove_dominant_sites(weights: Mapping[str, float], max_share: float) -> dict[str, float]:
