@@ -1,20 +1,22 @@
-# An exit in a swap of weights dropped the steps since the snapshot
+# An exit in a swap of weights drops the steps since the snapshot
 
-**Found by** random interruptions of jobs that validate an average without `copy_progress`: [6 of 20 dropped their steps](step-boundaries.md).
+**Open. Found by** random interruptions of jobs that validate an average without `copy_progress`: [6 of 20 dropped their steps](step-boundaries.md).
 
-**Cause.** The module differed from the last boundary, and blockfed had no copy of that.
+**Cause.** The module differs from the last boundary, and blockfed has no copy of that.
 
-**Fix.** A program that will swap back holds such a copy. If the shared parameters differ at an interruption, the exit searches the heap for tensors with their layout and signature, and uses them
-as it would use the copy of `copy_progress`, provided that all together have the boundary's checksums. A signature is the host's hash, or 8 elements on an accelerator, whose checksums cover groups.
+**A failed attempt: the program's backup.** A program that will swap back holds such a copy. In commit 8bf770da, the exit searched the heap for tensors that together had the boundary's checksums,
+and wrote them to the module, as it does with the copy of `copy_progress`. Unlike [an earlier search](bug-sigterm-in-validation.md), it could only produce the boundary's values. Such an exit took 0.5 s longer for 105M parameters.
 
-[An earlier search](bug-sigterm-in-validation.md) failed because it had only samples, and had to guess whether an edit was temporary. This one can only produce the boundary's values,
-which is the result of an interruption just before the edit.
+It was undone, because an independent test of the fix, by a model, found two results that are worse than the dropped steps:
 
-**Wrong guesses.** Private blocks were first searched by themselves, and a round without `finish_step` too. By reasoning, the store's own copy would then erase a private edit without a conflict file, and a proximal
-reference would erase the steps of master weights. Both are now excluded, and tested. A square matrix's transposed view has the same hash, so the strides must be equal.
+| Program | Result with the search | Cause |
+|---|---|---|
+| It exchanges the weights with their average, and after Ctrl-C swaps back and writes a checkpoint | The checkpoint had the weights in place of the average. | During the swap, the module has the only copy of the average. |
+| It merges an adapter into the frozen base for good, trains on, and is interrupted in a swap | The adapter of the changed base was committed. | `copy_progress` checks the constants when it copies, so an exit with a copy skips that check. Afterwards, a permanent merge and a validation's merge look alike. |
 
-**Still open.** A validation that undoes its edit by arithmetic, such as an adapter's merge, holds no copy. It needs `copy_progress`, as do a swap of private blocks alone and `join_federation` without `finish_step`.
+The wrong guess was that proven values make the write safe. The checksums prove what is written, but not that the program can spare what is overwritten: only `copy_progress` says so.
+A heuristic may raise or omit a block, but never writes a tensor. The result also depended on unrelated tensors on the heap, so three tests had to disable the search.
 
-**Cost.** On an accelerator, one more concatenation for each dtype at each boundary; that path has run only on a simulated device. On the host, none. Such an exit took 0.5 s longer for 105M parameters, in three runs.
+**Not tried.** An exit that reads the backup in place of the module, with a check of the constants. Every check and save of an exit reads the module.
 
-**Tests.** `tests/torch_adapter/test_backups.py`. `test_edit_after_the_last_step_is_never_kept` disables the search, which could find an earlier test's module.
+**Tests.** `tests/torch_adapter/test_exit_in_swap.py` has both programs. `test_sigterm_in_a_validation_that_swaps_weights_keeps_the_steps` is an expected failure.

@@ -15,7 +15,6 @@ from tests.torch_adapter.test_interruptions import (
     commit_values,
     interrupt_job,
     join_interrupted_job,
-    no_backups,  # noqa: F401
     signal_handlers,  # noqa: F401
     swap_average,
 )
@@ -153,8 +152,7 @@ def test_held_steps_within_max_staleness_outlast_the_oldest(federation):  # noqa
         assert model.rare[1] != 0
 
 
-@pytest.mark.usefixtures("no_backups")
-def test_sigterm_in_a_validation_without_a_backup_keeps_the_steps(federation):  # noqa: F811
+def test_sigterm_in_a_validation_that_swaps_weights_keeps_the_steps(federation):  # noqa: F811
     model, directory = StepModel(), federation.enroll_site()
     model.rare.requires_grad_(False)
     with join_interrupted_job(model, directory) as site:

@@ -36,12 +36,6 @@ def long_step_wait(monkeypatch):
         monkeypatch.setattr(termination_module, name, TIMEOUT)
 
 
-@pytest.fixture
-def no_backups(monkeypatch):
-    """An earlier test's module may have the values of this one's last boundary."""
-    monkeypatch.setattr("blockfed.torch.boundaries.boundary.find_backups", lambda *_: None)
-
-
 def interrupt_job(cause):
     if cause == "exit":
         sys.exit(1)
@@ -97,7 +91,6 @@ def merge_before_finish_step(model):
         (merge_before_finish_step, "SIGINT"),
     ],
 )
-@pytest.mark.usefixtures("no_backups")
 def test_edit_after_the_last_step_is_never_kept(federation, caplog, edit_model, cause, protection):
     model, directory = StepModel(), federation.enroll_site()
     model.rare.requires_grad_(False)

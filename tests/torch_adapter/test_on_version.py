@@ -19,7 +19,6 @@ from blockfed.torch.module.evaluation_state import preserve_training_state
 from tests.torch_adapter.models import copy_state
 from tests.torch_adapter.step_model import TIMEOUT, wait_for_merge
 from tests.torch_adapter.test_federation import fetch_state
-from tests.torch_adapter.test_interruptions import no_backups  # noqa: F401
 
 CONFIG = """
 name = "evaluation"
@@ -188,7 +187,6 @@ def run_block(model, directory, phase, has_copy):
 @pytest.mark.parametrize("has_copy", [False, True])
 @pytest.mark.parametrize("run_job", [run_round, run_block])
 @pytest.mark.parametrize("phase", ["entry", "exit", "sigterm"])
-@pytest.mark.usefixtures("no_backups")  # `initial` has the weight without the adapter
 def test_merged_adapter_enters_no_update(cluster, run_job, phase, has_copy):
     cluster.close_round(TIMEOUT)
     cluster.operator.roll_back(0, TIMEOUT)

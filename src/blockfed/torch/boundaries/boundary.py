@@ -5,14 +5,13 @@ journal/step-boundaries.md.
 """
 
 from collections.abc import Collection, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 from pathlib import Path
 from typing import Any
 
 import torch
 from torch import Tensor, nn
 
-from blockfed.torch.boundaries.backups import find_backups
 from blockfed.torch.module.binding import PRUNED_SUFFIX, ModelBinding
 from blockfed.torch.module.evaluation_state import enter_training_mode
 from blockfed.torch.optim.dp_guard import find_guard
@@ -67,16 +66,6 @@ class Boundary:
                 record.record_state(parameters, buffers)
             for record, parameters, _ in self._list_records():
                 record.copy_parameters(parameters, self._directory)
-
-    def adopt_backups(self) -> None:
-        """Like an earlier `copy_values`, if the program has swapped out the shared parameters.
-
-        An edit of private ones alone stays in the module, from which it goes to a conflict file.
-        """
-        (private, private_parameters, _), (shared, parameters, _) = self._list_records()
-        with suppress(OSError, RuntimeError):  # a full disk, or a device without memory
-            if shared.adopt_backups(parameters, self._directory):
-                private.adopt_backups(private_parameters, self._directory)
 
     def matches_module(self, is_private_only: bool = False) -> bool:
         """Return whether every parameter has the bits that it had at the last boundary."""
@@ -200,14 +189,6 @@ class _Record:
         file = TensorFile(directory)
         file.write_tensors(parameters)
         self.copy = file.map_tensors()
-
-    def adopt_backups(self, parameters: Tensors, directory: Path | None) -> bool:
-        """It copies them, because a backup may be a tensor that the restore overwrites."""
-        if not self.checksums or self.copy or self.matches_parameters(parameters):
-            return False
-        if backups := find_backups(self.checksums, list(parameters.values())):
-            self.copy_parameters(dict(zip(parameters, backups, strict=True)), directory)
-        return bool(backups)
 
     def matches_parameters(self, parameters: Tensors) -> bool:
         synchronize_devices(parameters.values())  # an edit may be on another stream

@@ -357,8 +357,6 @@ class ContinuousSite:
 
     def _end_at_boundary(self, error: BaseException, load_modes: contextlib.ExitStack) -> None:
         runner, drop_reason = self._runner, None
-        if termination.is_orderly(error) and not self._holds_whole_version:
-            runner.boundary.adopt_backups()
         # In `on_version`, the progress of the shared blocks is not in the module.
         is_whole = runner.boundary.restore_values(is_private_only=self._holds_whole_version)
         is_private = is_whole or runner.boundary.restore_values(is_private_only=True)

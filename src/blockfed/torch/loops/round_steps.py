@@ -78,8 +78,6 @@ class RoundSteps(StepCounter):
             is_match = boundary.matches_module(is_private_only=True)
             is_private = is_match and boundary.restore_values(is_private_only=True)  # only buffers
             return BoundaryMatch(is_whole=True, is_private=is_private)
-        if self._has_finish_step:  # otherwise the change may be training, as with master weights
-            boundary.adopt_backups()
         is_whole = boundary.restore_values()
         return BoundaryMatch(is_whole, is_whole or boundary.restore_values(is_private_only=True))
 

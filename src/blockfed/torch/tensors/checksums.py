@@ -3,7 +3,6 @@
 import ctypes
 from collections import defaultdict
 from collections.abc import Iterable
-from io import BytesIO
 from typing import NamedTuple
 
 import torch
@@ -12,13 +11,11 @@ from torch import Tensor
 
 GROUP_COUNT = 16  # each takes two operations, and a temporary of this fraction of the tensors
 COLUMN_COUNT = 1021  # a prime, so that a permutation of rows moves words to other columns
-SAMPLE_SIZE = 8  # elements of each tensor on an accelerator, whose checksums are by group
 
 
 class Checksums(NamedTuple):
     values: list[int | Tensor]
     devices: list[torch.device | None]  # of each tensor; None is the host, which has another hash
-    samples: list[Tensor]  # one for each accelerator and dtype
 
 
 class ChecksumReader:
@@ -27,7 +24,6 @@ class ChecksumReader:
     def __init__(self) -> None:
         self._layout: object = None  # of the tensors that `_groups` are views of
         self._groups: list[list[Tensor]] = []
-        self._sample_groups: list[list[Tensor]] = []
 
     def compute_checksums(self, tensors: Iterable[Tensor]) -> Checksums:
         tensors = list(tensors)
@@ -54,13 +50,12 @@ class ChecksumReader:
                 groups[device, tensor.dtype].append(tensor)
         for views in self._get_groups(list(groups.values())):
             values.append(torch.cat(views).view(torch.int64).view(-1, COLUMN_COUNT).sum(0))
-        return Checksums(values, devices, list(map(torch.cat, self._sample_groups)))
+        return Checksums(values, devices)
 
     def _get_groups(self, tensor_groups: list[list[Tensor]]) -> list[list[Tensor]]:
         if _describe_layout(tensor_groups) != self._layout:
             vectors = [list(map(_flatten_tensor, group)) for group in tensor_groups]
             self._groups = [x for group in vectors for x in _split_evenly(group)]
-            self._sample_groups = [list(map(_select_sample, group)) for group in vectors]
             # A vector that is a copy has another address, so the next call replaces it.
             self._layout = _describe_layout(vectors)
         return self._groups
@@ -72,29 +67,6 @@ def are_checksums_equal(first: Checksums, second: Checksums) -> bool:
         for checksums in (first, second)
     )
     return first_values == second_values
-
-
-def list_signatures(checksums: Checksums, tensors: list[Tensor]) -> list[int | bytes]:
-    """Return the `compute_signature` that each of `tensors` had in `checksums`."""
-    hashes = (value for value in checksums.values if isinstance(value, int))
-    keys = [(device, x.dtype) for device, x in zip(checksums.devices, tensors, strict=True)]
-    sample_keys = dict.fromkeys(key for key in keys if key[0] is not None)
-    streams = dict(
-        zip(sample_keys, map(BytesIO, map(_read_bytes, checksums.samples)), strict=False)
-    )
-    return [
-        streams[key].read(min(x.numel(), SAMPLE_SIZE) * x.itemsize)
-        if key in streams
-        else next(hashes, 0)
-        for key, x in zip(keys, tensors, strict=True)
-    ]
-
-
-def compute_signature(tensor: Tensor, device: torch.device | None) -> int | bytes:
-    """Return what `Checksums` would have of `tensor` alone, if it were on `device`."""
-    if device is None:
-        return _hash_host_tensor(tensor.detach().cpu())
-    return _read_bytes(_select_sample(_flatten_tensor(tensor)))
 
 
 def group_by_type(tensors: Iterable[Tensor]) -> list[list[Tensor]]:
@@ -123,14 +95,6 @@ def _flatten_tensor(tensor: Tensor) -> Tensor:
     """Return the elements in memory order, as a view unless they have gaps or overlap."""
     axes = sorted(range(tensor.ndim), key=tensor.stride, reverse=True)
     return tensor.detach().permute(axes).contiguous().view(-1)
-
-
-def _select_sample(vector: Tensor) -> Tensor:
-    return vector[max(0, len(vector) - SAMPLE_SIZE) // 2 :][:SAMPLE_SIZE]
-
-
-def _read_bytes(vector: Tensor) -> bytes:
-    return bytes(vector.cpu().contiguous().view(torch.uint8).tolist())
 
 
 def _split_evenly(vectors: list[Tensor]) -> list[list[Tensor]]:
