@@ -37,7 +37,9 @@ def cluster(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def shared_federation(tmp_path_factory):
-    with StepFederation(tmp_path_factory.mktemp("steps")) as federation:
+    """The guard's norms outlast a rollback, so it would compare the updates of unrelated tests."""
+    rounds = "duration_seconds = 3600, max_norm_ratio = inf"
+    with StepFederation(tmp_path_factory.mktemp("steps"), rounds) as federation:
         yield federation
         close_abandoned_loops()
 
