@@ -113,6 +113,21 @@ def exit_rank_early(rank, directory, site_directories, is_terminated, data_rank=
     os._exit(0)
 
 
+def exit_without_process_group(rank, directory, site_directories):
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    model = nn.parallel.DistributedDataParallel(Model())
+    with (
+        contextlib.suppress(SystemExit),
+        join_continuously(model, site_directories[0], COUNTS, timeout=TIMEOUT) as site,
+    ):
+        take_steps(model, has_slides=rank == 1)
+        site.finish_step()
+        distributed.barrier()
+        distributed.destroy_process_group()
+        sys.exit(0)
+    os._exit(0)
+
+
 def exit_partitioned_job(rank, directory, site_directories):
     """The second rank has the masters of the encoder's last layer. Only one job has a slide."""
     distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
@@ -165,6 +180,10 @@ def test_data_of_another_rank_is_declared_at_an_early_exit(tmp_path, is_terminat
     rank_function = functools.partial(exit_rank_early, is_terminated=is_terminated)
 
     assert commit_updates_of_ranks(tmp_path, rank_function) == [100]
+
+
+def test_data_of_another_rank_is_declared_after_destroy_process_group(tmp_path):
+    assert commit_updates_of_ranks(tmp_path, exit_without_process_group) == [100]
 
 
 def test_momentum_in_another_partition_is_not_declared_at_an_early_exit(tmp_path):

@@ -1,6 +1,7 @@
 """The loop in which a site trains through the whole round."""
 
 import contextlib
+import copy
 import logging
 import sys
 import time
@@ -337,9 +338,11 @@ class ContinuousSite:
             if self.is_finished:
                 load_modes.close()
                 self._load_final_version()
-            self._ranks.run_on_owner(self._submit_progress)
+            errors = self._ranks.run_on_owner(self._submit_progress)
             self._is_running = False
             self._ranks.wait_on_owner(self._save_and_close)
+        if errors:
+            raise errors[0]
 
     @termination.defer_exit()
     @use_training_mode
@@ -364,11 +367,12 @@ class ContinuousSite:
             runner.constants.log_changes_at_exit()
         is_consistent = self._holds_whole_version or self._is_consistent
         is_mismatch = isinstance(error, ModelMismatchError)  # it precedes any write of a merge
-        if not (is_mismatch or (is_consistent and termination.is_orderly(error))):
+        is_ambiguous = isinstance(error, AmbiguousTrainingError)  # on every rank, at a boundary
+        if not (is_mismatch or (is_consistent and (is_ambiguous or termination.is_orderly(error)))):
             drop_reason = f"the job ended with {error!r}"
             if self._ranks.is_owner and self._ranks.host_copy:  # before the wait for other ranks
                 runner.progress.save_at_exit()
-        has_failed = not (termination.is_requested or isinstance(error, SystemExit))
+        has_failed = not (termination.is_requested or is_ambiguous or isinstance(error, SystemExit))
         is_whole, mode_error = runner.gather_after_interruption(
             BoundaryMatch(is_whole, is_private), None if drop_reason else load_modes, has_failed
         )
@@ -384,12 +388,19 @@ class ContinuousSite:
         elif self._ranks.is_owner:
             self._submit_and_close(drop_reason)
 
-    def _submit_progress(self) -> None:
+    def _submit_progress(self) -> list[AmbiguousTrainingError]:
+        """An exit cannot ask for other counts. It omits the blocks, and returns their error."""
         progress = self._runner.progress
         if not (self.is_finished or progress.transfer) and (
             progress.step_count or progress.record.blocks
         ):
-            self._start_update()
+            try:
+                self._start_update()
+            except AmbiguousTrainingError as error:
+                logger.error("%s", error)
+                self._start_update(progress.save_ambiguous_blocks(error.blocks))
+                return [copy.copy(error)]  # without the traceback's references
+        return []
 
     def _submit_and_close(self, drop_reason: str | None) -> None:
         progress = self._runner.progress
@@ -431,12 +442,12 @@ class ContinuousSite:
         self._runner.constants.verify_tensors()
         self._runner.restore_limited_blocks()
 
-    def _start_update(self) -> None:
+    def _start_update(self, omitted_blocks: Collection[str] = ()) -> None:
         progress = self._runner.progress
         policy = read_policy(progress.session.client.directory)
         metrics = self._metrics.select_values(policy.min_example_count)
         try:
-            progress.start_update(self.example_counts, metrics)
+            progress.start_update(self.example_counts, metrics, omitted_blocks)
         except (KeyboardInterrupt, SystemExit):  # a repeated SIGINT; the upload may have started
             self._is_consistent = False
             raise

@@ -304,6 +304,7 @@ class SiteSession:
         metrics: Mapping[str, SupportsFloat],
         step_count: int,
         progress_blocks: Collection[str],
+        omitted_blocks: Collection[str] = (),
     ) -> Update:
         """Save the private blocks, and select the blocks that have trained since `base`.
 
@@ -321,7 +322,7 @@ class SiteSession:
             example_counts,
             metrics,
             step_count,
-            self.frozen_blocks,
+            self.frozen_blocks.union(omitted_blocks),
             progress_blocks,
         )
         self._validate_buffers(base, update.selection.example_counts)

@@ -5,7 +5,7 @@ during them. See journal/continuous-training.md.
 """
 
 import logging
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import replace
 from typing import SupportsFloat
 
@@ -17,10 +17,10 @@ from blockfed.storage.overlaps import find_overlaps
 from blockfed.torch.loops.outbox_write import EXIT_REPLY_SECONDS, OutboxWrite
 from blockfed.torch.loops.progress import SavedProgress, add_omitted_blocks, attach_values, log_drop
 from blockfed.torch.loops.round_state import REFUSAL_REASON, Action, ProgressRecord
-from blockfed.torch.loops.session import SiteSession
+from blockfed.torch.loops.session import SiteSession, log_save_errors
 from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.loops.transfer import BackgroundTransfer
-from blockfed.torch.loops.unsubmitted import save_on_mismatch
+from blockfed.torch.loops.unsubmitted import save_on_mismatch, save_unsubmitted_training
 from blockfed.torch.module.binding import TRAINED_KINDS, select_tensors
 from blockfed.torch.stale_weights.revert_check import StaleWeightsError
 from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
@@ -61,13 +61,16 @@ class SnapshotProgress(SiteProgress):
         return self.limiter.limit_blocks(due_blocks, self._snapshot)
 
     def start_update(
-        self, example_counts: Mapping[str, int], metrics: Mapping[str, SupportsFloat]
+        self,
+        example_counts: Mapping[str, int],
+        metrics: Mapping[str, SupportsFloat],
+        omitted_blocks: Collection[str] = (),
     ) -> None:
         session, record, examples = self.session, self.record, self.limiter.examples
         step_count = record.total_step_count + self.step_count
         with save_on_mismatch(self, record.blocks, self.step_count):
             update = session.prepare_update(
-                self.base, example_counts, metrics, step_count, record.blocks
+                self.base, example_counts, metrics, step_count, record.blocks, omitted_blocks
             )
         weights, blocks = update.selection.example_counts, update.parameter_blocks
         trained_counts = examples.compute_trained_counts(example_counts, weights)
@@ -86,6 +89,20 @@ class SnapshotProgress(SiteProgress):
         else:
             session.progress_store.delete_progress(self.omitted)
         self.transfer = BackgroundTransfer(session, self.record, write)
+
+    def save_ambiguous_blocks(self, blocks: Collection[str]) -> set[str]:
+        """Write `blocks` to `unsubmitted.safetensors`, and return what an update must omit.
+
+        That includes each new block that the count 0 for one of their modalities would omit.
+        """
+        binding = self.session.binding
+        keys = {x.name: {x.name, *x.modalities, *x.labels} for x in binding.schema.blocks}
+        ambiguous_keys = {key for block in blocks for key in keys[block]}
+        omitted_blocks = {x for x in keys if keys[x] & ambiguous_keys} - self.record.blocks
+        with log_save_errors("the ambiguous blocks were not saved"):
+            other_blocks = binding.shared_blocks - omitted_blocks
+            save_unsubmitted_training(self, binding, other_blocks, self.step_count)
+        return omitted_blocks
 
     def await_resumed_updates(self) -> None:
         """Train on while an earlier process's update is pending. Call it after the first load."""

@@ -6,7 +6,7 @@ See journal/bug-placeholder-on-several-ranks.md.
 import contextlib
 import pickle
 import weakref
-from typing import Any, NamedTuple
+from typing import Any
 
 from torch import distributed, nn
 
@@ -16,29 +16,36 @@ from blockfed.torch.declarations.gradients import GradientLog, is_partitioned
 from blockfed.torch.declarations.inputs import InputLog
 from blockfed.torch.parallel.group_pool import get_store
 
-# The store's process may have exited, or the program may have destroyed the group.
-STORE_ERRORS = (KeyError, RuntimeError, ValueError)
+STORE_ERRORS = (KeyError, RuntimeError, ValueError)  # the store's process may have exited
 
 
-class RecordStore(NamedTuple):
+class RecordStore:
     """Each rank's latest record, for an exit that can use no collective."""
 
-    group: Any
-    key_prefix: str  # random, because `torchrun` keeps the store in a restart
+    def __init__(self, group: Any, key_prefix: str) -> None:
+        """`key_prefix` is random, because `torchrun` keeps the store in a restart."""
+        # A signal handler may destroy `group` before the exit reads the records.
+        self._store = group and get_store(group)
+        self._key_prefix, self._rank = key_prefix, distributed.get_rank()
 
     def write_record(self, record: RankRecord) -> None:
+        store, key = self._store, f"{self._key_prefix}/{self._rank}"
         with contextlib.suppress(*STORE_ERRORS):
-            store, key = get_store(self.group), f"{self.key_prefix}/{distributed.get_rank()}"
-            store.set(key, pickle.dumps(record))
-            store.check([key])  # `set` waits for no reply
+            if store is not None:
+                store.set(key, pickle.dumps(record))
+                store.check([key])  # `set` waits for no reply
 
     def read_record(self, rank: int) -> RankRecord | None:
+        store, key = self._store, f"{self._key_prefix}/{rank}"
         with contextlib.suppress(*STORE_ERRORS):
-            store, key = get_store(self.group), f"{self.key_prefix}/{rank}"
-            if store.check([key]):
+            if store is not None and store.check([key]):
                 record: RankRecord = pickle.loads(store.get(key))
                 return record
         return None
+
+    def close(self) -> None:
+        """A reference would keep the store's port bound after `destroy_process_group`."""
+        self._store = None
 
 
 class RankRecorder:
@@ -81,6 +88,7 @@ class RankRecorder:
         return record
 
     def close(self) -> None:
+        self._store.close()
         if self._gradient_log:
             self._gradient_log.close()
         if self._input_log:
