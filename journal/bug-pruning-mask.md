@@ -33,4 +33,6 @@ No update or progress file uses that binding, so the three results above cannot 
 | Leaving the steps to the next job | That sends them, without the checks that a mask defeats. |
 | A file at a continuous job's merge | Its values would contain the pending update, and could count twice. The shared steps since that snapshot are dropped. Held and carried blocks are left out of the file for the same reason. |
 
-**Tests.** `tests/torch_adapter/test_pruning.py` and `test_steps_under_model_pruning_are_saved_and_refused`.
+**Still open.** A job under `ModelPruning` submits nothing. No small rule was found: an update needs the binding that failed above, and removing the mask at each snapshot would write the program's tensors and change its training.
+
+**Tests.** `tests/torch_adapter/test_pruning.py` and `test_steps_under_model_pruning_are_saved_and_refused`. `test_steps_under_model_pruning_are_submitted` is an expected failure.
