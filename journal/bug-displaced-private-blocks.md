@@ -28,6 +28,10 @@ bytes at both, and need opposite answers. The file still wins, and M is preserve
 The same holds in one process for any write that is no optimizer step. One program computes M from F by handwritten steps or a constraint; another restores an older
 checkpoint that equals M, as the manual advises before a loop. Both can write the same values with the same `copy_`. An error for both would stop the second, ordinary program at every start.
 
+**Edits that do not correlate.** A model that reviewed this rule found that such an edit, as of a one-element temperature or a head fitted in closed form, was replaced without a conflict file or a warning.
+Parameters that are the very objects of the process's last loop are no new module's initialization, so they are now preserved whatever their values, at the cost of one file.
+`test_edit_between_two_jobs_goes_to_a_conflict_file` shows it. In another module, such values still equal a random initialization, and are replaced silently. So are edited buffers, which any evaluation may change.
+
 **World size.** Under FSDP2, a fingerprint covers the first shard, so it never matched with another number of ranks.
 `private.steps` now has the shards' row counts, and the comparison uses those rows of the gathered tensors.
 

@@ -161,6 +161,26 @@ def test_steps_between_two_jobs_are_kept_if_they_continue_the_file(enroll_site, 
     assert_close(run_job(next_model), expected["heads.local.weight"], rtol=0, atol=0)
 
 
+@pytest.mark.parametrize("event", ["edit", "new_module", None])
+def test_edit_between_two_jobs_goes_to_a_conflict_file(enroll_site, event):
+    def run_job(model):
+        for _ in join_federation(model, site_directory, timeout=TIMEOUT):
+            train_model(model)
+            break
+
+    model, site_directory = MultimodalModel(), enroll_site()
+    run_job(model)
+    if event == "new_module":
+        model = MultimodalModel()
+    if event:
+        model.heads["local"].weight.data.neg_()  # the values no longer correlate with the file's
+    expected = [model.heads["local"].weight.tolist()] if event == "edit" else []
+    run_job(model)
+
+    paths = site_directory.glob("private.conflict-*")
+    assert [load_file(path)["heads.local.weight"].tolist() for path in paths] == expected
+
+
 @pytest.mark.parametrize("is_newer", [False, True])
 def test_steps_of_a_shard_are_recognized_with_another_number_of_ranks(tmp_path, is_newer):
     weight = torch.randn(8, 4)

@@ -8,7 +8,7 @@ that follow a loop are recorded in memory. See journal/bug-displaced-private-blo
 import contextlib
 import os
 import weakref
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from pathlib import Path
 
 import torch
@@ -62,6 +62,12 @@ class PrivateHistory:
                 )
         self._has_steps = any(_compute_fingerprint(x) in lines for x in candidates if lines)
         return self._has_steps or bool(later_steps and later_steps.has_step(parameters))
+
+    def list_reused_names(self, tensors: Mapping[str, Tensor]) -> list[str]:
+        """Return those that the last loop of this process saved, which no new module has."""
+        steps = _later_steps.get(self._store_path)
+        ids = set(map(id, steps.get_parameters() if steps else ()))
+        return [name for name, value in tensors.items() if id(get_trained_tensor(value)) in ids]
 
     def claim_parameters(self, parameters: Iterable[Tensor]) -> None:
         """Call it when a loop starts. Steps of these parameters are then no other site's."""

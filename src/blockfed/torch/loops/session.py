@@ -392,6 +392,7 @@ class SiteSession:
             )
         # With differential privacy, steps outside the loop lack the noise.
         trained = {} if self.privacy else outside_steps.find_trained_tensors(tensors)
+        trained = dict.fromkeys(history.list_reused_names(tensors), False) | trained
         self._private_store.restore_tensors(tensors, are_newer, trained)
         if not are_newer:
             history.record_save(tensors.values())
