@@ -148,4 +148,4 @@ def test_device_operations_do_not_depend_on_the_tensor_count():
 
     assert logs[0] == logs[1]
     kernel_names = [name for name in logs[0] if name != "view"]
-    assert kernel_names == ["_foreach_copy_"] * 2 + ["cat", "sum"] * GROUP_COUNT + ["cat"]
+    assert kernel_names == ["_foreach_copy_"] * 2 + ["cat", "sum"] * GROUP_COUNT
