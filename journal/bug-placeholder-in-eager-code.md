@@ -29,6 +29,12 @@ A foreign call now matters only if the round's single step had no parameter of t
 | The integer sum of a row as its digest | It is equal for all one-hot rows, so the row is also hashed. |
 | The first version | Under Transformers' gradient checkpointing, it declared 32 rounds of placeholders. A recomputed layer looked like an outermost call, and a non-reentrant one never finished its call. |
 
+**Regression.** An independent test of this fix, by a model, found that it raised for real data that meets a layer's output before any layer reads it: a position MLP,
+a DETR decoder, a GCN without features, a handwritten RNN. With dropout or one row, an activation's variation proved nothing, and the lack of proof counted as a constant.
+Now an activation is constant only if its autograd graph leads to recorded calls alone (`observed_graph.py`). An operand without an edge, an index or a mask is unknown, and counts as data.
+Taking every varied argument for data was simpler, but would commit zeros that an encoder with dropout selects from a whole batch.
+The graph does not tell a scalar or a padding mask from data, so a placeholder beside one is declared, as in 0.4.0. A single float8 row also raised `NotImplementedError`.
+
 **What remains.** One row that is not blank may be a real example, so it is declared if one step read it or the count is 1. An input that varies
 beside the placeholder is data if a layer reads it. So is the noise of functional or frozen dropout, in an encoder that also gets a varying argument.
 

@@ -52,6 +52,19 @@ def test_placeholder_in_a_whole_batch_is_left_out_after_frozen_dropout(create_si
     assert site.declare_blocks(encode, [PLACEHOLDERS["blank"].repeat(4, 1)] * 3) == {"other"}
 
 
+@expect_failure("an operand between the layers may be data")
+def test_placeholder_beside_a_varying_mask_is_left_out(create_site):  # noqa: F811
+    site = create_site(encoder := Encoder(0.2))
+    encoder.forward = lambda rows, mask: Encoder.forward(encoder, rows) * mask
+
+    def encode(rows, other):
+        return encoder(rows, other > 0)
+
+    if site.declare_blocks(encode, generate_batches([4] * 3)) != ALL_BLOCKS:
+        pytest.fail("the round with data was not declared")
+    assert site.declare_blocks(encode, [torch.zeros(4, 8)] * 3) == {"other"}
+
+
 @expect_failure("only the last counted base is compared with the directory's log")
 def test_restored_progress_does_not_count_again_after_an_update(federation, tmp_path):  # noqa: F811
     model, directory = StepModel(), federation.enroll_site()

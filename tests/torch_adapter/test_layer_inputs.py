@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+from functools import partial
 
 import pytest
 import torch
@@ -193,6 +194,46 @@ def test_graph_without_node_features_is_declared(create_site):
 
     for _ in range(2):
         assert site.declare_blocks(lambda x, _: encoder(x), generate_batches([4] * 3)) == ALL_BLOCKS
+
+
+class MixingEncoder(Encoder):
+    """The data enters between the layers, the first of which reads a constant."""
+
+    def forward(self, rows, mix, fill):
+        features = self.dropout(self.stem(torch.full(rows.shape, fill)))
+        return self.output(self.dropout(mix(features, rows)))
+
+
+MIXING_FUNCTIONS = {
+    "sum": torch.add,
+    "product": torch.mul,
+    "leaf": lambda features, rows: features + rows.requires_grad_(),
+    "index": lambda features, rows: features.gather(1, rows.argsort(1)),
+    "mask": lambda features, rows: features.masked_fill(rows > 0, 1),
+}
+
+
+@pytest.mark.parametrize("name", MIXING_FUNCTIONS)
+@pytest.mark.parametrize(("dropout", "row_count"), [(0, 1), (0, 4), (0.2, 1), (0.2, 4)])
+@pytest.mark.parametrize("is_direct", [False, True])
+def test_data_that_enters_between_layers_is_declared(
+    create_site, name, dropout, row_count, is_direct
+):
+    site = create_site(encoder := MixingEncoder(dropout))
+    encoder.forward = partial(encoder.forward, mix=MIXING_FUNCTIONS[name], fill=1.0)
+    encode = encoder.forward if is_direct else encoder
+
+    for _ in range(2):
+        batches = generate_batches([row_count] * 3)
+        assert site.declare_blocks(lambda x, _: encode(x), batches) == ALL_BLOCKS
+
+
+def test_float8_row_is_declared(create_site):
+    site = create_site(encoder := Encoder(0))
+    encoder.forward = lambda rows: Encoder.forward(encoder, rows.float())
+    batches = torch.randn(3, 8).to(torch.float8_e4m3fn).split(1)
+
+    assert site.declare_blocks(lambda x, _: encoder(x), batches) == ALL_BLOCKS
 
 
 @pytest.mark.parametrize("row_counts", [(1,), (4,), (1, 1, 1)], ids=str)

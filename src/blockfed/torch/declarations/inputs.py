@@ -304,7 +304,7 @@ class InputLog:
         if module._parameters and threading.get_ident() == self._thread_id:
             self._has_foreign_call |= key not in self._modules
             self._stepped_ids = set() if key in self._modules else self._stepped_ids
-        self.layer_inputs.record_dropout(module)
+        self.layer_inputs.record_dropout(module, output)
         if COMPILED_COMPONENT in module._modules:
             self._record_compiled_call(key, args, kwargs)
         elif key in self._modules and has_script_forward(module):
@@ -331,10 +331,11 @@ class InputLog:
         ):
             return  # a checkpoint's recomputation, whose inputs may have passed through dropout
         call = calls.name, path, module, list(flatten_values(arguments))
+        outputs = list(flatten_values(output))
         if is_layer(module):
-            log.record_layer(*call)
+            log.record_layer(*call, outputs)
         if calls.active_module is module:
-            log.record_outermost_call(*call, list(flatten_values(output)))
+            log.record_outermost_call(*call, outputs)
             if self._on_change and (summary := log.summarize()) != self._reported_layers:
                 self._reported_layers = summary
                 self._on_change()

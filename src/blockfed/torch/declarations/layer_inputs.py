@@ -1,7 +1,7 @@
 """Records, by value, whether anything that a block's layers read differed between examples.
 
-Only an observed difference is evidence of data. A single row, a constant option, an argument that
-no layer reads, and the noise of dropout are none.
+A single row, a constant option, an argument that nothing reads, and the noise of dropout are no
+evidence of data. An input that entered outside the recorded layers is unknown, and counts as data.
 """
 
 from collections import defaultdict
@@ -17,6 +17,11 @@ from torch.nn.modules.dropout import _DropoutNd
 from torch.nn.utils.parametrize import is_parametrized
 
 from blockfed.torch.declarations.arguments import is_readable, is_uniform
+from blockfed.torch.declarations.observed_graph import (
+    has_unobserved_input,
+    list_nodes,
+    mark_observed,
+)
 from blockfed.torch.tensors.arrays import compute_checksum, convert_to_array
 
 MAX_CHANNEL_COUNT = 4  # of a blank image, which has one value in each
@@ -94,17 +99,20 @@ class LayerInputs:
     def start_outermost_call(self) -> None:
         self._call_readings, self._has_noise_in_call = Reading(0), False
 
-    def record_dropout(self, module: nn.Module) -> None:
+    def record_dropout(self, module: nn.Module, output: Any) -> None:
         if isinstance(module, _DropoutNd) and module.training and module.p:
             self._has_noise = self._has_noise_in_call = True
+            for node in list_nodes([output]):
+                mark_observed([output], [x for x, _ in node.next_functions])
 
-    def record_layer(self, block: str, path: str, layer: nn.Module, inputs: Sequence[Any]) -> None:
-        """Integers beside floating-point values, such as a packed batch's sizes, are not read."""
+    def record_layer(
+        self, block: str, path: str, layer: nn.Module, inputs: Sequence[Any], outputs: list[Any]
+    ) -> None:
         if Reading.VARIED not in self._call_readings:
-            floats = [x for x in inputs if isinstance(x, Tensor) and x.is_floating_point()]
-            has_other_types = any(not isinstance(x, Tensor) for x in inputs)
-            inputs = floats if floats and not has_other_types else inputs
+            if isinstance(layer, nn.RNNBase):  # its integers are a packed batch's sizes and order
+                inputs = [x for x in inputs if not torch.is_tensor(x) or x.is_floating_point()]
             self._add_call_readings(self._read_arguments(block, path, layer, inputs))
+            mark_observed(outputs, list_nodes(x for x in inputs if _has_origin(x)))
 
     def record_outermost_call(
         self, block: str, path: str, module: nn.Module, inputs: Sequence[Any], outputs: list[Any]
@@ -121,9 +129,12 @@ class LayerInputs:
             (Reading.VARIED in self._call_readings and not has_constant_arguments)
             or (Reading.VARIED in arguments and signs == Reading.VARIED_ACTIVATION)
             or (Reading.VARIED_ACTIVATION in arguments and not self._has_noise)
+            or (Reading.VARIED in arguments and has_unobserved_input(outputs))
+            or (arguments & ACTIVATION and has_unobserved_input(filter(_has_origin, inputs)))
         ):
             self.varied_blocks.add(block)
             return
+        mark_observed(outputs, [])
         self._has_noise |= has_varied_output
         if arguments & ACTIVATION and path not in self._traced_paths:
             self._traced_paths.add(path)
@@ -225,9 +236,14 @@ def _has_varied_rows(value: Tensor) -> bool:
 def _collapse_axes(value: Tensor) -> Tensor:
     """Keep one slice of each axis along which `value` is constant, so that sizes may differ."""
     for axis in range(value.ndim):
-        if torch.equal(value, (first_slice := value.narrow(axis, 0, 1)).expand_as(value)):
+        first_slice = value.narrow(axis, 0, 1)
+        if value.shape[axis] > 1 and torch.equal(value, first_slice.expand_as(value)):
             value = first_slice
     return value
+
+
+def _has_origin(value: Any) -> bool:
+    return next(_find_origins(value), None) is not None
 
 
 def _find_origins(value: Any) -> Iterator[object]:

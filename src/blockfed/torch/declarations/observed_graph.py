@@ -1,0 +1,53 @@
+"""Shows by the autograd graph that an activation depends only on inputs that were observed.
+
+A recorded call's output node lists the nodes of its arguments. Any other operation that takes a
+tensor from outside the graph, such as an addend or an index, has an unobserved input.
+"""
+
+from collections.abc import Iterable
+from functools import cache
+from typing import Any
+
+from torch import nn
+
+from blockfed.torch.declarations.arguments import is_readable
+
+METADATA_KEY = "blockfed_observed_inputs"
+SAVED_PREFIX = "_raw_saved_"
+# Saved tensors that are results, or that have an edge in `next_functions`.
+EDGE_NAMES = ("self", "other", "mat", "input", "weight", "bias", "result", "tensors")
+
+
+def list_nodes(values: Iterable[Any]) -> list[Any]:
+    return [x.grad_fn for x in values if is_readable(x) and x.grad_fn is not None]
+
+
+def mark_observed(outputs: Iterable[Any], input_nodes: list[Any]) -> None:
+    """Record that all inputs of `outputs`, except for `input_nodes`, were observed."""
+    for node in list_nodes(outputs):
+        if node not in input_nodes:
+            node.metadata[METADATA_KEY] = input_nodes
+
+
+def has_unobserved_input(values: Iterable[Any]) -> bool:
+    nodes = list_nodes(values)
+    seen_nodes = set(nodes)
+    for node in nodes:
+        if hasattr(node, "run_function"):
+            continue  # a reentrant checkpoint runs without gradients, so its layers read no graph
+        if (input_nodes := node.metadata.get(METADATA_KEY)) is None:
+            input_nodes = [x for x, _ in node.next_functions]
+            is_data_leaf = hasattr(node, "variable") and not isinstance(node.variable, nn.Parameter)
+            if is_data_leaf or None in input_nodes or _has_saved_index(node.__class__):
+                return True
+        new_nodes = set(input_nodes) - seen_nodes - {None}
+        seen_nodes |= new_nodes
+        nodes += new_nodes
+    return False
+
+
+@cache
+def _has_saved_index(node_type: type) -> bool:
+    """Return whether the operation saves a tensor without an edge, such as an index or a mask."""
+    names = (x.removeprefix(SAVED_PREFIX) for x in dir(node_type) if x.startswith(SAVED_PREFIX))
+    return not all(name.startswith(EDGE_NAMES) for name in names)
