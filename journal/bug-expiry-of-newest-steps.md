@@ -24,7 +24,12 @@ It helps a block that still learns, and slightly harms one that the site overtra
 **What failed.** With `max_local_epochs = 0.15`, the loop fault run of seed 5703 reported 93 lost steps: the carried examples used up the next round's limit, so halved steps displaced new ones.
 Under a limit, a round that an update has offered therefore expires as before, and the checker again requires its absence. Test: `test_expired_hold_leaves_a_round_its_whole_limit`.
 
-**Still open.** The rounds between the oldest and the newest expire too, although they are within `max_staleness`. Keeping them needs a copy for each round, 12 by default, and was not built.
+**Regressions.** An independent test of this fix, by a model, found that the second selection logged a declared block as undeclared; it is now silent. It also suspected that a `submit` after a `TimeoutError` counted the
+round's examples twice, which a test confirmed: the first call's progress was taken for an interrupted job's. Each call now compares with the progress from the round's start.
+Tests: `test_repeated_submit_counts_the_newest_examples_once` and the next one.
+
+**Still open.** In that test's plain AdamW training, only 5 of 10 expiries carried the newest steps, because a bias of 4 elements moved back by a tenth. A sum over the block would hide a small tensor's reset, so the rule stays.
+The rounds between the oldest and the newest expire too, although they are within `max_staleness`. Keeping them needs a copy for each round, 12 by default, and was not built.
 A continuous loop carries only the steps after its snapshot, and its exit does not keep an earlier job's start.
 
 **Cost.** In a round that continues a hold, a second selection of blocks and one pass over the held tensors. The progress file has those tensors twice.

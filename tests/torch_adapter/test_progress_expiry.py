@@ -10,6 +10,7 @@ from torch import distributed
 from torch.distributed.fsdp import fully_shard
 from torch.distributed.tensor import Shard
 
+from blockfed.site.client import Submission
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.torch import join_federation
 from blockfed.torch.loops.progress import ProgressStore
@@ -141,6 +142,36 @@ def test_only_a_step_to_the_base_value_is_carried_after_sigterm(
     expire_progress(federation)
 
     assert run_job(site_directory).rare[:2].tolist() == [expected_value, 0.5]
+
+
+def test_repeated_submit_counts_the_newest_examples_once(federation, site_directory, monkeypatch):
+    def raise_timeout(*_):
+        raise TimeoutError
+
+    with enter_round(model := StepModel(), site_directory) as training_round:
+        train_round(model, training_round, 1)
+        with monkeypatch.context() as patch:
+            patch.setattr(Submission, "wait_until_accepted", raise_timeout)
+            with pytest.raises(TimeoutError):
+                training_round.submit(COUNTS)
+        training_round.submit(COUNTS)
+    federation.commit_updates()
+    counts = (store := ProgressStore(site_directory)).read_progress(is_claimed=False).newest.counts
+    store.release_progress()
+
+    assert (counts.examples, counts.step_count) == ({"rare": {"rare": 10}}, 1)
+
+
+def test_held_block_without_new_training_is_not_logged_as_undeclared(
+    federation, site_directory, caplog
+):
+    caplog.set_level("INFO")
+    with enter_round(StepModel(), site_directory) as training_round:
+        training_round.submit(COUNTS)
+    federation.commit_updates()
+
+    assert "rare" in training_round.declared_counts
+    assert "block rare is not declared" not in caplog.text
 
 
 def test_expired_block_without_later_training_is_not_carried(

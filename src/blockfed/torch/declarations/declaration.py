@@ -70,6 +70,8 @@ class RankRecord(NamedTuple):
 class BlockSelector:
     """Selects the blocks that trained, once for each update of one module."""
 
+    has_logging = True
+
     def __init__(self) -> None:
         self._gradient_log = GradientLog()
         self._input_log = InputLog()
@@ -113,6 +115,7 @@ class BlockSelector:
         `read_reference` returns the values that a tensor would have without the site's training.
         Any change declares one of `explicit_blocks`.
         """
+        log = logger.log if self.has_logging else lambda *_: None
         evidence = RoundEvidence(
             binding, read_reference, self._gradient_log, self._input_log, self._decaying_blocks
         )
@@ -120,14 +123,14 @@ class BlockSelector:
             has_gradient = self._input_log.blocks[config.name].has_gradient
             if config.labels and has_gradient and block_counts.get(config.name) == 0:
                 message = "block %s had a gradient, but its count is 0; it needs the labels %s"
-                logger.warning(message, config.name, format_names(config.labels))
+                log(logging.WARNING, message, config.name, format_names(config.labels))
         counts, buffer_only_blocks, decaying_blocks = {}, [], set()
         reasons: dict[str, str] = {}  # by ambiguous block
         for block in (name for name in block_counts if _is_eligible(binding, name, block_counts)):
             is_explicit = block in explicit_blocks
             change = evidence.classifier.classify_block(block, is_explicit)
             if change is BlockChange.NONE:
-                logger.info("block %s is not declared: its values did not change", block)
+                log(logging.INFO, "block %s is not declared: its values did not change", block)
                 continue
             reason = None if is_explicit else evidence.find_exclusion(block)
             is_undecided = self._input_log.has_unknown_ranks and not is_explicit
@@ -141,7 +144,8 @@ class BlockSelector:
                 reason = evidence.find_unobserved_zeros(block)
             if reason or change is BlockChange.DECAY:
                 decaying_blocks.add(block)
-                logger.warning(
+                log(
+                    logging.WARNING,
                     "block %s is not declared: %s; its name in example_counts would declare it",
                     block,
                     reason or "it changed without a gradient from examples",
@@ -149,7 +153,7 @@ class BlockSelector:
                 continue
             counts[block] = block_counts[block]
             if change is BlockChange.BUFFERS:
-                logger.info("block %s is declared with its buffers only", block)
+                log(logging.INFO, "block %s is declared with its buffers only", block)
                 buffer_only_blocks.append(block)
         # Once a block has trained on data, a round without any does not contradict its count,
         # so it was excluded above instead.

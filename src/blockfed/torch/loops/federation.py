@@ -198,6 +198,7 @@ class TrainingRound:
         self._submission: Submission | None = None  # once accepted
         self._has_upload = False  # an update has entered the outbox, and was not refused
         self._has_offered_training = self._has_completed_submit = self.is_finished
+        self._start_progress: SavedProgress | None = None
         self._limit_edits = EditLog(runner.model)
         self._steps = RoundSteps(runner)
         runner.modes.record_load()
@@ -207,6 +208,7 @@ class TrainingRound:
             runner.ranks.host_copy.edit_logs = [self._limit_edits, self._held.edit_log]
         if runner.ranks.is_owner:
             self._timer, self._info = runner.progress.timer, runner.progress.info
+            self._start_progress = runner.progress.saved  # a failed `submit` may replace `saved`
             runner.progress.session.selector.start_round(runner.progress.session.binding)
         runner.ranks.start_records()
         self._training_started_at = time.monotonic()
@@ -393,7 +395,7 @@ class TrainingRound:
                 runner.progress.save_at_exit()  # while the module is in the modes of its load
 
     def _close_round(self) -> None:
-        self._has_ended, self._submission = True, None
+        self._has_ended, self._submission, self._start_progress = True, None, None
         self._steps.close()
         self._runner.modes.close()
         self._held.close()
@@ -440,13 +442,14 @@ class TrainingRound:
             self._has_offered_training = self._has_completed_submit = True
             return
         omitted, submission = progress.build_omitted_progress(update.parameter_blocks), None
-        newest = find_newest_steps(progress, self.declared_counts, step_count)
+        newest = find_newest_steps(progress, self._start_progress, self.declared_counts, step_count)
         with log_refusal(self.base_version) as refusal:
             submission = self._write_update(update, omitted, newest)
             submission.wait_until_accepted(session.timeout)
             upload_seconds = time.monotonic() - started_at
             self._timer.record_upload(upload_seconds, self._info, submission.size_ratios)
             self._submission, self._has_completed_submit = submission, True
+            self._start_progress = None
             return
         if refusal.is_study_finished:  # a resumed study takes the training
             record = self._describe_training(update.parameter_blocks, update.step_count)
@@ -552,7 +555,7 @@ class TrainingRound:
         )
         record = self._describe_training(blocks, record.total_step_count + self._steps.step_count)
         counts = {block: counts[block] for block in blocks}
-        newest = find_newest_steps(progress, counts, self._steps.step_count)
+        newest = find_newest_steps(progress, self._start_progress, counts, self._steps.step_count)
         if (unsent := self._read_module(record, is_copied, newest)) and unsent.has_nan_values:
             logger.warning("the round's training is dropped: it has NaN values")
             return

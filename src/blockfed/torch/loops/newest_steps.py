@@ -11,7 +11,7 @@ from torch import Tensor
 from blockfed.model.schema import TensorKind
 from blockfed.site.updates.counts import list_explicit_blocks
 from blockfed.torch.declarations.declaration import AmbiguousTrainingError
-from blockfed.torch.loops.progress import NewestCounts, NewestSteps
+from blockfed.torch.loops.progress import NewestCounts, NewestSteps, SavedProgress
 from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.module.binding import select_tensors
 
@@ -19,10 +19,13 @@ MAX_UNDONE_SHARE = 0.1  # of a tensor's held progress
 
 
 def find_newest_steps(
-    progress: SiteProgress, block_counts: Mapping[str, int], step_count: int
+    progress: SiteProgress,
+    saved: SavedProgress | None,
+    block_counts: Mapping[str, int],
+    step_count: int,
 ) -> NewestSteps | None:
-    """Call it while `progress.saved` has the values from which the module's round has trained."""
-    session, saved, kept_blocks = progress.session, progress.saved, progress.record.kept_blocks
+    """`saved` has the values from which the module's round has trained."""
+    session, kept_blocks = progress.session, progress.record.kept_blocks
     if not (saved and (counts := {k: n for k, n in block_counts.items() if k in kept_blocks})):
         return None
     # An interrupted job may have trained in the same round.
@@ -30,8 +33,10 @@ def find_newest_steps(
     earlier_counts = earlier.counts if earlier else NewestCounts()
     values = saved.values | (earlier.starts if earlier else {})
     binding, explicit_keys = session.binding, progress.limiter.example_counts
-    try:  # a copy, because each selection is evidence for the next round's
-        selection = copy.copy(session.selector).select_blocks(
+    selector = copy.copy(session.selector)  # each selection is evidence for the next round's
+    selector.has_logging = False  # the update declares a held block whatever this round did
+    try:
+        selection = selector.select_blocks(
             binding,
             lambda name: values[name] if name in values else progress.read_base(name),
             counts,
