@@ -84,8 +84,7 @@ An independent test of this rule, by a model, found four more faults:
 | A failing site skips the best version and a later one | Their equal sites skipped the second condition, and a failed version followed | That condition always applies |
 | A failing site skips a version, whose predecessors then leave the comparison | The old best version's value filled the gap, and that version was deleted | No value is carried across deleted versions |
 
-**Still open.** A version that a site skipped just as its failure began can be selected, and once its predecessor is deleted, a failed one can replace it. By reasoning, filling with the next value alone
-fixes that, but lets one bad report after a long absence end an improving study; the worse end, or an interpolation, revives a repaired site's failure.
+That left a version that a site skipped just as its failure began; see the last section.
 
 The leader now keeps each site's value of every metric, as 6 bytes, and sends only its selections. `--best` waits until it has read every ledger;
 after a failover it had silently compared means. [The memory](bug-per-class-metrics.md) is measured separately.
@@ -97,5 +96,35 @@ after a failover it had silently compared means. [The memory](bug-per-class-metr
 **Found by** an independent test of that rule, by a model. A site skipped version 5 and failed from version 6 on. The comparisons formed a cycle, and retention deleted versions 4 and 5; 0.4.0 kept both.
 
 **Fix.** Retention also applies its rules to the plain means, with slots of their own. **Cost.** Up to `best_versions` further final versions, only where attendance or counts vary.
+With 400 sites, 120 metrics, 49 versions and 95% attendance, a selection for retention takes 1.1-1.3 s of CPU time, against 0.8-0.9 s (four alternate runs on a loaded machine, with the next section's fix), and 5 MB more.
 
 **Test.** `test_retention_keeps_the_best_mean_whatever_the_sites_show`.
+
+## One score for each version was no better
+
+The same test showed a selected version that lost to another with the same sites, and a skipped version that won by a strong site's value from before its failure. 0.4.0 was right in both.
+
+We tried [one score for each version](alternatives/best_version_score.py), which has no cycles. An absent site has its neighbouring value plus the gain at the common sites, and each site has one weight.
+The regrets are in points: on 2,000 studies of the earlier script, against all versions, and on 100 simulated studies with retention for each other column.
+
+| Rule | Mixed | A peak | One site fails | Attendance of 20-40% | Fails these cases of `test_versions_are_compared_at_the_same_sites` |
+|---|---|---|---|---|---|
+| The means, as in 0.4.0 | 0.400 | 0.60 | 1.71 | 0.53 | Over half |
+| The previous rule | 0.079 | 0.08 | 0.64 | 0.46 | `absent_at_failure`, `cycle` |
+| A score with a gap's worse estimate | 0.073 | 0.07 | 0.55 | 0.49 | `failure`, `returned_repaired`, `absent_at_peak`, `two_absences` |
+| A score with the estimate nearest to the version's mean, and none across deleted versions | 0.076 | 0.09 | 0.55 | 0.60 | `absent_at_peak`, `later_gain` |
+| The fix below | 0.081 | 0.08 | 0.59 | 0.45 | None |
+
+The worse estimate has the lowest regret, but revives a repaired site's failure, and by reasoning one bad report after a long absence ends an improving study; 0.4.0 is right in both. The average of both estimates, and an interpolation,
+also fail `returned_repaired`. The other score is worse than 0.4.0 under sparse attendance. Taking the difference of the means as the gain between versions without a common site ended up to 6 of 50 improving studies.
+
+**Fix.** The pass is repeated among the versions with the winner's sites. An absent site's previous value counts only up to the version's mean, which is what a plain mean assumes for that site.
+Selecting the best of each site set first was tried: it can end at a version that a discarded one beats at every site.
+
+**Cost.** One bad report of a strong site after a long absence now lowers the versions in between, as it does in 0.4.0.
+
+**Still open.** A site that was no stronger than the others skips the first version at which it fails. That version can be selected, as in 0.4.0: the reports equal those of a failure that begins one version later.
+A version with a reported failure still won by over a point in 8 of 200 simulated studies in which one site fails; 0.4.0 was better in one of them.
+Once every site is replaced and the versions that had old and new sites are deleted, only the means remain to compare.
+
+**Test.** The cases `cycle` and `absent_at_failure`, and `test_failed_version_does_not_replace_a_skipped_one_as_retention_deletes_others`.

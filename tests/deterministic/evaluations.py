@@ -1,6 +1,7 @@
 """Random reports, exclusions, revocations and unpins, against an independent best version."""
 
 import asyncio
+import functools
 import itertools
 import math
 from fractions import Fraction
@@ -229,7 +230,8 @@ def _find_optimum(rows, numbers):
         for name in EXAMPLE_COUNTS:
             earlier = [x[name] for n, x in rows.items() if start < n <= number and name in x]
             if later := [x[name] for n, x in rows.items() if n >= number and name in x]:
-                row[name] = max(earlier[-1:] + later[:1])
+                mean = compute_mean(rows[number], rows[number])
+                row[name] = max([min(x, mean) for x in earlier[-1:]] + later[:1])
         return row
 
     def compute_mean(row, names):
@@ -239,12 +241,15 @@ def _find_optimum(rows, numbers):
         names = new.keys() & old.keys()
         return compute_mean(new, names) > compute_mean(old, names)
 
-    best_number = min(numbers, default=None)
-    for number in numbers:
+    def select_winner(best_number, number):
         new, old = rows[number], rows[best_number]
         if new.keys().isdisjoint(old):
             is_best = compute_mean(new, new) > compute_mean(old, old)
         else:
             is_best = is_better(new, old) and is_better(fill_row(number), fill_row(best_number))
-        best_number = number if is_best else best_number
-    return best_number
+        return number if is_best else best_number
+
+    if not numbers:
+        return None
+    names = rows[functools.reduce(select_winner, numbers)].keys()
+    return functools.reduce(select_winner, [n for n in numbers if rows[n].keys() == names])

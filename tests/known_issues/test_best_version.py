@@ -22,7 +22,7 @@ def test_best_version_is_found_after_a_late_revocation(cluster, clients):  # noq
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 def test_version_that_a_site_skipped_as_its_failure_began_is_not_the_best():
-    values = [[75, 75, 75, 90], [75.1, 75.1, 75.1], [75.2, 75.2, 75.2, 55]]
+    values = [[75, 75, 75, 75], [75.1, 75.1, 75.1], [75.2, 75.2, 75.2, 40]]
 
     check_best_version(summarize_values(values, [9] * 4), 0)
 
@@ -38,3 +38,15 @@ def test_revocation_does_not_double_the_values_in_the_leader():
     variants = evaluations._summarize_variants(reports, inputs, None)
 
     assert len({id(summaries["auc"].samples.values) for summaries in variants}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_improving_version_is_the_best_after_every_site_was_replaced():
+    """Only version 1 has both the strong sites that left and the weak ones that joined."""
+    values = [
+        [85 + n / 10 if n <= 1 else None] * 4 + [75 + n / 10 if n >= 1 else None] * 4
+        for n in range(40)
+    ]
+    summaries = summarize_values(values, [9] * 8)
+
+    check_best_version({n: x for n, x in summaries.items() if n == 0 or n >= 7}, 39)

@@ -184,6 +184,17 @@ def test_stopping_metric_that_release_040_stored_without_direction_decodes(name)
         pytest.param(
             [[70] * 4, [71] * 3, [72, 72, 72, 10], [73] * 3, [74, 74, 74, 10]], 1, id="two_absences"
         ),
+        pytest.param(
+            [[75, 75, 75, 90], [75.1] * 3, [75.2, 75.2, 75.2, 55]], 0, id="absent_at_failure"
+        ),
+        pytest.param(
+            [[70, 70, 70, 90], [71, 71, 71, 10], [74] * 3, [73, 73, 73, 93]],
+            2,
+            id="strong_site_repaired",
+        ),
+        pytest.param(
+            [[70] * 3, [60, 60, 60, 50], [69, 69, 69, 90], [71, 71, 71, 80]], 2, id="cycle"
+        ),
         pytest.param([[70] * 4, [70] * 3, [70] * 4], 0, id="equal"),
         pytest.param([[-1.7e308] * 4, [1.7e308] * 3, [1e308] * 4], 1, id="overflow"),
     ],
@@ -297,3 +308,17 @@ def test_retention_keeps_the_best_mean_whatever_the_sites_show(max_count):
     summaries = {n: x for n, x in summarize_values(values, [9] * 4).items() if n >= 5}
 
     assert 5 in select_retained_versions(summaries, summaries, (), 100, max_count)
+
+
+def test_failed_version_does_not_replace_a_skipped_one_as_retention_deletes_others():
+    values = [[70 + min(n, 5) + max(n - 5, 0) / 50] * 3 for n in range(46)]
+    values = [[*x, x[0] if n < 5 else None if n == 5 else 55] for n, x in enumerate(values)]
+    summaries, numbers = summarize_values(values, [9] * 4), set()
+    for latest_number in summaries:
+        compared = {n: summaries[n] for n in (*numbers, latest_number)}
+        recent_numbers = range(latest_number + 1)[-33:]
+        numbers = select_retained_versions(compared, compared, recent_numbers, latest_number, 16)
+        numbers.update(recent_numbers)
+
+    table = EvaluationTable({n: summaries[n] for n in numbers}, frozenset(numbers))
+    assert table.find_best_version("acc") in (4, 5)

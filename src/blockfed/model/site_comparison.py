@@ -1,7 +1,7 @@
 """Decides which of two versions is better. See journal/bug-absent-site-best-version.md."""
 
 import functools
-from collections.abc import Collection, Container, Mapping
+from collections.abc import Collection, Container, Iterable, Mapping
 from typing import Any
 
 import numpy as np
@@ -15,7 +15,8 @@ class VersionComparer:
 
     An absent site shifts a mean. So a later version replaces the best only if it is better at the
     sites that evaluated both, and also if each absent site that evaluated a later version counts
-    with the better of its previous and its next value. Without `samples`, the means decide.
+    with the better of its next value and its previous one. The latter counts up to the version's
+    mean, since the site's results may have collapsed meanwhile. Without `samples`, means decide.
     """
 
     def __init__(self, series: Mapping[int, MetricSummary], sign: int) -> None:
@@ -34,11 +35,14 @@ class VersionComparer:
     def find_optimum(
         self, numbers: Collection[int], candidates: Container[int] | None = None
     ) -> int:
-        """Return the best of `numbers`, or if that is not among `candidates`, the best of those."""
-        best_number, *later_numbers = sorted(numbers)
-        for number in later_numbers:
-            if self._is_improvement(number, best_number):
-                best_number = number
+        """Return the best of `numbers`, or if that is not among `candidates`, the best of those.
+
+        Comparisons across site sets are not transitive, so the first pass only selects the set.
+        """
+        site_mask = self._compute_site_mask(self._find_last_improvement(numbers))
+        best_number = self._find_last_improvement(
+            n for n in numbers if self._compute_site_mask(n) == site_mask
+        )
         if candidates is None or best_number in candidates:
             return best_number
         return self.find_optimum([n for n in numbers if n in candidates])
@@ -48,6 +52,16 @@ class VersionComparer:
         if (gain := self._compute_common_gain(new_number, old_number)) is None:
             return self._sign * (self._series[new_number].mean - self._series[old_number].mean)
         return gain
+
+    def _compute_site_mask(self, number: int) -> bytes:
+        return np.isnan(self._values[self._rows[number]]).tobytes() if number in self._rows else b""
+
+    def _find_last_improvement(self, numbers: Iterable[int]) -> int:
+        best_number, *later_numbers = sorted(numbers)
+        for number in later_numbers:
+            if self._is_improvement(number, best_number):
+                best_number = number
+        return best_number
 
     def _is_improvement(self, number: int, best_number: int) -> bool:
         if self.compute_gain(number, best_number) <= 0:
@@ -89,6 +103,8 @@ class VersionComparer:
                 np.copyto(previous_values[row], previous_values[row - 1], where=is_absent[row])
             for array in (next_values, weights):
                 np.copyto(array[-row - 1], array[-row], where=is_absent[-row - 1])
+        means = np.array([[self._series[number].mean * self._sign / 4] for number in numbers])
+        np.minimum(previous_values, means, out=previous_values)
         return np.where(previous_values > next_values, previous_values, next_values), weights
 
 
