@@ -83,6 +83,22 @@ def test_restored_progress_does_not_count_again_after_an_update(federation, tmp_
     assert read_next_job(backup_directory)[0] == [1, 0.5, 0]
 
 
+@expect_failure("a trainer's callback does not see which rows have a modality")
+def test_block_of_one_example_in_a_sorted_data_set_is_not_sent(federation):  # noqa: F811
+    (directory := federation.enroll_site()).joinpath("policy.toml").write_text(
+        "min_example_count = 20"
+    )
+    callback = ContinuousCallback(directory, {"rare": 300, "common": 3000})
+    callback.start_training(model := StepModel(), DataLoader(range(3000)))
+    train_step(model, 0)
+    callback.batch_counter.add_batch(2701)  # only the last 300 rows have the modality "rare"
+    callback.finish_step()
+    callback.end_training()
+
+    with Client(directory) as client:
+        assert not client.pending_submissions
+
+
 @expect_failure("a stored declaration does not show that its counts are estimates")
 def test_stored_estimate_is_withdrawn_by_a_new_minimum(federation):  # noqa: F811
     callback = ContinuousCallback(

@@ -1,12 +1,14 @@
 """With `min_example_count`, a block is sent only if its own examples are known to reach it."""
 
+import copy
 from types import SimpleNamespace
 
 import pytest
 import torch
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, SubsetRandomSampler
 
 from blockfed import Client, PolicyError
+from blockfed.errors import ConfigurationError
 from blockfed.torch import join_continuously, join_federation
 from blockfed.torch.loops.callback import ContinuousCallback
 from blockfed.torch.loops.examples import ExampleCounter
@@ -60,12 +62,13 @@ def test_round_loop_sends_no_block_with_the_step_count_zero(directory):
     ("counts", "row_count", "is_sent"),
     [
         (COUNTS, 8, False),
-        (COUNTS, 1000, False),  # the estimate is 100 images, and a sorted data set may give 1
-        (COUNTS, 2720, True),
+        (COUNTS, 390, False),  # the estimate is 39 images
+        (COUNTS, 400, True),
+        ({"report": 3000, "xray": 2990}, 31, True),  # at least 20 rows have an image
         ({"report": 3000, "xray": 3000}, 20, True),
     ],
 )
-def test_estimate_counts_as_far_as_it_is_certain(cluster, directory, counts, row_count, is_sent):
+def test_uncertain_estimate_counts_by_half(cluster, directory, counts, row_count, is_sent):
     callback = ContinuousCallback(directory, counts, timeout=60)
     callback.start_training(model := MultimodalModel(), DataLoader(range(3000)))
     train_model(model)
@@ -74,6 +77,35 @@ def test_estimate_counts_as_far_as_it_is_certain(cluster, directory, counts, row
     callback.end_training()
 
     assert commit_sent_update(cluster) == is_sent
+
+
+def test_sampler_without_a_share_raises_before_training(directory):
+    loader = DataLoader(range(3000), sampler=SubsetRandomSampler(range(2000)))
+    with pytest.raises(ConfigurationError, match=r"may draw no example of .?xray"):
+        ContinuousCallback(directory, COUNTS, timeout=60).start_training(MultimodalModel(), loader)
+
+
+def test_uncounted_loop_raises_and_keeps_its_steps(cluster, directory, caplog):
+    with join_continuously(model := MultimodalModel(), directory, COUNTS, timeout=60):
+        base = copy.deepcopy(dict(model.named_parameters()))
+    with (  # noqa: PT012
+        pytest.raises(ConfigurationError, match="no step has an example count"),
+        join_continuously(model, directory, COUNTS, steps_per_round=2, timeout=60) as site,
+    ):
+        train_model(model)
+        site.finish_step()
+        assert "no step has an example count" in caplog.text
+        train_model(model)
+        trained = copy.deepcopy(dict(model.named_parameters()))
+        site.finish_step()
+    assert not commit_sent_update(cluster)
+
+    with join_continuously(model := MultimodalModel(), directory, COUNTS, timeout=60) as site:
+        assert any(not torch.equal(base[name], trained[name]) for name in base)
+        torch.testing.assert_close(dict(model.named_parameters()), trained)
+        train_model(model)
+        site.finish_step(example_count=20)
+    assert commit_sent_update(cluster)
 
 
 def test_client_sends_no_block_with_the_trained_count_zero(directory):
@@ -92,6 +124,24 @@ def test_head_has_the_count_of_its_label():
     assert counter.compute_known_counts(["xray", "head"]) == {"xray": 64, "head": 1}
     weights = {"xray": 300, "head": 30}
     assert counter.compute_trained_counts({"xray": 300, "relapse": 30}, weights) == {"xray": 64}
+
+
+@pytest.mark.parametrize(
+    ("example_counts", "expected_count"),
+    [
+        ({"xray": 300, "relapse": 300}, 64),
+        ({"xray": 300, "relapse": 150}, 16),
+        ({"xray": 300, "head": 300}, 64),
+        ({"xray": 300}, 0),
+    ],
+)
+def test_uncounted_label_is_estimated(example_counts, expected_count):
+    schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, LABEL_CONFIG)
+    counter = ExampleCounter(SimpleNamespace(schema=schema))
+    counter.example_counts = example_counts
+    counter.count_step({"xray": 64})
+
+    assert counter.compute_known_counts(["head"]) == {"head": expected_count}
 
 
 def test_stored_update_with_the_trained_count_zero_is_withdrawn(enroll_site):

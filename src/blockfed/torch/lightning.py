@@ -56,7 +56,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         **options: Any,
     ) -> None:
         super().__init__(*arguments, **options)
-        self._count_examples = count_examples
+        self._count_examples, self._is_estimated = count_examples, count_examples is None
         self._step_examples: Counter[str] = Counter()  # of this rank
 
     def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:

@@ -10,7 +10,10 @@ from typing import Any, SupportsFloat
 
 from torch import nn
 
+from blockfed.errors import ConfigurationError
+from blockfed.model.schema import format_names
 from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
+from blockfed.site.privacy.policy import read_policy
 from blockfed.torch.loops.continuous import ContinuousSite, join_continuously
 from blockfed.torch.loops.examples import BatchCounter, StepExamples
 from blockfed.torch.loops.step_mask import mask_steps
@@ -27,6 +30,8 @@ class ContinuousCallback:
     `select_module` returns the federation's model, if that is a part of the trainer's module.
     Updates report the logged values whose names match a glob pattern in `metric_names`.
     """
+
+    _is_estimated = True  # the steps' counts come from `batch_counter`
 
     def __init__(
         self,
@@ -69,6 +74,8 @@ class ContinuousCallback:
         block = join_continuously(module, *self._arguments, **self._options)
         with self._enter_site_call():
             self.site = self._block.enter_context(block)
+            if self._is_estimated:
+                self.site._ranks.run_on_owner(self._verify_row_shares)
         self._record_study_state(self.site)
         self._record_row_shares(self.site, is_estimated=True)  # for an earlier job's progress
         # A trainer may take a step before it stops, which would change the final private blocks.
@@ -119,6 +126,16 @@ class ContinuousCallback:
             self._block.close()
         else:
             self._block.__exit__(type(error), error, error.__traceback__)
+
+    def _verify_row_shares(self) -> None:
+        minimum = read_policy(self._site_directory).min_example_count
+        shares = self.batch_counter.compute_shares(counts := self._arguments[1])
+        if minimum > 1 and (keys := [x for x in counts if counts[x] and not shares.counts[x]]):
+            raise ConfigurationError(
+                f"the policy has min_example_count={minimum}, and the sampler may draw no example "
+                f"of {format_names(keys)}, so no update can be sent; use a data set of only the "
+                "sampled rows, or pass count_examples to Lightning's callback"
+            )
 
     def _record_row_shares(self, site: ContinuousSite, is_estimated: bool) -> None:
         if site._ranks.is_owner:

@@ -265,7 +265,7 @@ class ContinuousSite:
             self._gather_counted_state()
         if action == StepAction.SNAPSHOT:
             try:
-                self._ranks.run_on_owner(self._start_update)
+                self._ranks.run_on_owner(self._start_counted_update)
             except AmbiguousTrainingError as error:
                 error.add_note("With join_continuously, set those counts in site.example_counts.")
                 self._runner.record_boundary()
@@ -452,6 +452,10 @@ class ContinuousSite:
             self._is_consistent = False
             raise
         self._metrics.clear_values()
+
+    def _start_counted_update(self) -> None:
+        self._start_update()
+        self._merger.verify_step_counts()
 
     def _merge_version(self) -> None:
         self._is_consistent = False

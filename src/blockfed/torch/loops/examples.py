@@ -22,6 +22,9 @@ from blockfed.torch.module.binding import ModelBinding
 StepExamples = int | Mapping[str, int] | None
 Counts = dict[str, int]  # by the keys of `example_counts`
 
+ESTIMATE_DIVISOR = (
+    2  # shuffled rows with the estimate 40 have under 20 examples in 1 of 5,000 cases
+)
 UNIFORM_SAMPLER_NAMES = {
     "SequentialSampler",
     "RandomSampler",
@@ -48,13 +51,14 @@ class RowShares(NamedTuple):
     row_count: int
     counts: Mapping[str, int]
 
-    def compute_certain_count(self, key: str, estimate: int) -> int:
-        """Return the examples of `key` if every row without it was among those of `estimate`."""
+    def discount_estimate(self, key: str, estimate: int) -> int:
+        """Return the certain part of `estimate`, or a part that shuffled rows rarely fall below."""
         count = self.counts.get(key, 0)
         if not count or len(self.counts) == 1:  # each row has the only key
             return estimate
         drawn_row_count = estimate * self.row_count // count
-        return max(0, min(estimate, drawn_row_count - (self.row_count - count)))
+        certain_count = min(estimate, drawn_row_count - (self.row_count - count))
+        return max(certain_count, estimate // ESTIMATE_DIVISOR)
 
 
 class ExampleCounter:
@@ -66,6 +70,7 @@ class ExampleCounter:
         self._stopped_blocks: set[str] = set()  # `counts` has all of their examples
         self.step_counts: Counts = {}  # since the last snapshot or merge
         self.row_shares: RowShares | None = None  # from which the steps' counts are estimated
+        self.example_counts: Counts = {}  # that the site declared last
         self._schema = schema = binding.schema
         self._is_warning_due = any(
             schema.tensors[name].block in binding.permitted_blocks for name in schema.token_tables
@@ -106,7 +111,7 @@ class ExampleCounter:
         self.step_counts, self._stopped_blocks = {}, set()
 
     def compute_known_counts(self, blocks: Collection[str]) -> Counts:
-        """Return the examples that the progress of each of `blocks` certainly has."""
+        """Return the examples in the progress of each of `blocks`, with estimates discounted."""
         known_counts = {}
         for block in (config for config in self._schema.blocks if config.name in blocks):
             counts, shares = self.get_block_counts(block.name), self.row_shares
@@ -114,10 +119,22 @@ class ExampleCounter:
             keys = [block.name] if is_named else [*block.modalities, *block.labels]
             own_counts = {key: counts.get(key, 0) for key in keys}
             if shares:
-                own_counts = {k: shares.compute_certain_count(k, n) for k, n in own_counts.items()}
+                own_counts = {k: shares.discount_estimate(k, n) for k, n in own_counts.items()}
+            for label in own_counts.keys() & set(block.labels) - counts.keys():
+                own_counts[label] = self._estimate_label_count(label, block.name, counts)
             largest_count = max(counts.values(), default=0)
             known_counts[block.name] = min(own_counts.values(), default=largest_count)
         return known_counts
+
+    def _estimate_label_count(self, label: str, block: str, counts: Counts) -> int:
+        """A label that no step counted has its declared share of the most frequent counted key."""
+        sizes = self.example_counts | add_modality_counts(self._schema, self.example_counts)
+        key = max(sorted(counts.keys() & sizes.keys()), key=sizes.__getitem__, default="")
+        if not (row_count := sizes.get(key)):
+            return 0
+        count = min(row_count, sizes.get(label, sizes.get(block, 0)))
+        shares = RowShares(row_count, {key: row_count, label: count})
+        return shares.discount_estimate(label, counts[key] * count // row_count)
 
     def compute_trained_counts(
         self, example_counts: Mapping[str, int], blocks: Mapping[str, int]

@@ -40,7 +40,6 @@ class TrainingLimiter:
         self.is_complete = False  # every block that may train is limited
         self.missed_round_count = 0  # whole rounds without a new version
         self._session = session
-        self.example_counts: Counts = {}  # as of the last step
         self._block_counts: Counts = {}
         self._sizes: Counts = {}  # by modality
         self._count_arguments: object = None  # from which those two were computed
@@ -49,6 +48,15 @@ class TrainingLimiter:
         self._exceeded_blocks: set[str] = set()  # a step followed their limit
         self._logged_messages: set[tuple[str, str]] = set()  # a block and its setting
         self._has_warned_without_examples = False
+
+    @property
+    def example_counts(self) -> Counts:
+        """As of the last step or update."""
+        return self.examples.example_counts
+
+    @example_counts.setter
+    def example_counts(self, counts: Counts) -> None:
+        self.examples.example_counts = counts
 
     def count_step(self, example_counts: Mapping[str, int], step_counts: Counts) -> None:
         if privacy := self._session.privacy:

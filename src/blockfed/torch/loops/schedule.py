@@ -14,7 +14,9 @@ from enum import Enum, auto
 from typing import SupportsFloat
 
 from blockfed.client.background import run_in_background
+from blockfed.errors import ConfigurationError
 from blockfed.site.evaluation import build_evaluation_request
+from blockfed.site.privacy.policy import read_policy
 from blockfed.site.rounds import RoundInfo
 from blockfed.site.submission.cancellation import UpdateCancelledError
 from blockfed.torch.loops.round_state import CARRY_FACTOR
@@ -26,6 +28,10 @@ STEPS_WHEN_CLOSING_EARLY = 32  # with close_when_complete, the round waits for t
 EXIT_SILENCE_SECONDS = 30
 EXIT_POLL_SECONDS = 1
 EXIT_EARLY_CLOSE_SECONDS = 10  # the exit's wait for a round that closes once all sites are accepted
+UNCOUNTED_STEPS_MESSAGE = (
+    "the policy has min_example_count={}, and no step has an example count, so no update can be "
+    "sent; call finish_step(example_count=batch_size), with the step's total over all ranks"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +54,7 @@ class Merger:
         self._poll = self._client.start_round_poll(self._info.status.latest_version)
         self._reports: list[Future[None]] = []
         self._paused_seconds = 0.0  # after the deadline of the base's round
+        self._has_step = self._has_counted_step = False
 
     @property
     def is_merge_due(self) -> bool:
@@ -60,6 +67,10 @@ class Merger:
         """Return what every rank must do before the next step."""
         self._client.record_training(step_seconds)
         self._limiter.count_step(example_counts, step_counts)
+        self._has_counted_step |= bool(self._limiter.examples.step_counts)
+        if not self._has_step and (message := self._describe_uncounted_steps()):
+            logger.error("%s; otherwise the first update raises ConfigurationError", message)
+        self._has_step = True
         self._progress.session.revert_check.finish_step()
         self._progress.session.record_private_step()
         self._progress.step_count += not self._limiter.is_complete
@@ -69,6 +80,11 @@ class Merger:
         if termination.is_exit_due:
             return StepAction.EXIT
         return StepAction.LIMIT if self.find_due_blocks() else self.select_transfer(step_seconds)
+
+    def verify_step_counts(self) -> None:
+        """Call it after a snapshot, because an error's exit saves only the steps in that."""
+        if message := self._describe_uncounted_steps():
+            raise ConfigurationError(f"{message}. The next job resumes the steps so far")
 
     def poll_round(self) -> RoundInfo:
         if self._poll.done():
@@ -164,6 +180,12 @@ class Merger:
         self._reports.clear()  # a failed report's traceback references the session
         if self._progress.transfer:
             after_client.callback(self._progress.transfer.close)
+
+    def _describe_uncounted_steps(self) -> str | None:
+        if self._has_counted_step:
+            return None
+        minimum = read_policy(self._client.directory).min_example_count
+        return UNCOUNTED_STEPS_MESSAGE.format(minimum) if minimum > 1 else None
 
     def _is_snapshot_due(self, step_seconds: float) -> bool:
         progress, step_limit = self._progress, self._steps_per_round
