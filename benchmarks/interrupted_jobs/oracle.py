@@ -41,8 +41,10 @@ class JobHistory:
         self.finished_steps = self.list_steps("finished")
         unsafe_phases = {"step"} | ({"swap"} if self.validation != "copy" else set())
         self.is_at_boundary = unsafe_phases.isdisjoint(self.last_phases)
-        if self.strategy == "fsdp" and len(self.ending_ranks) == 1:  # the shards cannot be gathered
-            self.is_at_boundary = False
+        self.has_lost_shard = (  # a signal to one rank instead ends all at one boundary
+            self.strategy == "fsdp" and len(self.ending_ranks) == 1 and not self.is_signalled
+        )
+        self.is_at_boundary &= not self.has_lost_shard
         self.is_interrupted = self.is_signalled or any(self.exit_codes.values())
 
     def __str__(self):
@@ -69,7 +71,7 @@ def check_process(job):
         output = job.path.with_suffix(f".output{rank}").read_text()
         if job.ending == "SIGINT" and job.repeat_delays:  # the second may reach any exit handler
             output = IGNORED_INTERRUPT.sub("", output, count=1)
-        if (job.loop, job.strategy) == ("rounds", "fsdp") and int(rank) not in job.ending_ranks:
+        if job.has_lost_shard and job.loop == "rounds" and int(rank) not in job.ending_ranks:
             output = output.replace(PEER_EXIT_ERROR, "", 1)
         for line in re.findall(r"^(?:\[rank.\]: )?[\w.]*(?:Error|Exception)\b.*", output, re.M):
             if not EXPECTED_ERRORS.search(line):
