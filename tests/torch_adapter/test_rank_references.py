@@ -53,7 +53,9 @@ def test_continuous_block_releases_its_module(
     gc.disable()
     with join_site(model := StepModel(), site_directory) as site:
         if has_merge:
-            train_steps(site, model, range(2))
+            for index in range(2):
+                train_step(model, index)
+                site.finish_step(example_count=1)
             wait_for_merge(site, federation.commit_updates(0 if is_update_short else 1))
         train_steps(site, model, range(3))
     reference = weakref.ref(model)
