@@ -16,7 +16,7 @@ from blockfed.torch.declarations.gradients import GradientLog, is_partitioned
 from blockfed.torch.declarations.inputs import InputLog
 from blockfed.torch.parallel.group_pool import get_store
 
-STORE_ERRORS = (KeyError, RuntimeError, ValueError)  # the store's process may have exited
+STORE_ERRORS = (KeyError, RuntimeError, ValueError)  # no group, or the store's process has exited
 
 
 class RecordStore:
@@ -24,9 +24,11 @@ class RecordStore:
 
     def __init__(self, group: Any, key_prefix: str) -> None:
         """`key_prefix` is random, because `torchrun` keeps the store in a restart."""
+        self._key_prefix, self._rank = key_prefix, 0
+        self._store: Any = None
         # A signal handler may destroy `group` before the exit reads the records.
-        self._store = group and get_store(group)
-        self._key_prefix, self._rank = key_prefix, distributed.get_rank()
+        with contextlib.suppress(*STORE_ERRORS):
+            self._store, self._rank = get_store(group), distributed.get_rank()
 
     def write_record(self, record: RankRecord) -> None:
         store, key = self._store, f"{self._key_prefix}/{self._rank}"
