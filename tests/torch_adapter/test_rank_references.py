@@ -17,7 +17,6 @@ from tests.torch_adapter.step_model import (
     TIMEOUT,
     StepModel,
     train_step,
-    train_steps,
     wait_for_merge,
 )
 from tests.torch_adapter.test_continuous import join_site
@@ -57,7 +56,9 @@ def test_continuous_block_releases_its_module(
                 train_step(model, index)
                 site.finish_step(example_count=1)
             wait_for_merge(site, federation.commit_updates(0 if is_update_short else 1))
-        train_steps(site, model, range(3))
+        for index in range(3):
+            train_step(model, index)
+            site.finish_step(example_count=1)
     reference = weakref.ref(model)
 
     del model, site
