@@ -1,10 +1,12 @@
 import gc
 import uuid
+from contextlib import closing
 
 import pytest
 import torch
 
 from blockfed.testing import LocalCluster
+from blockfed.testing.ports import PortReservations
 from blockfed.torch import write_initial_model
 from tests.torch_adapter.models import CONFIG, MODALITIES, MultimodalModel
 from tests.torch_adapter.step_model import TIMEOUT, StepFederation
@@ -14,6 +16,14 @@ from tests.torch_adapter.step_model import TIMEOUT, StepFederation
 def seed_torch():
     torch.set_num_threads(1)
     torch.manual_seed(0)
+
+
+@pytest.fixture
+def master_port(monkeypatch):
+    """Lightning releases the port that it chooses, and another test can take it."""
+    with closing(PortReservations()) as ports:
+        monkeypatch.setenv("MASTER_PORT", str(ports.reserve_port()))
+        yield
 
 
 def close_abandoned_loops():

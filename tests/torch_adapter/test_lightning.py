@@ -57,6 +57,7 @@ def test_resumed_checkpoint_does_not_count_again(tmp_path):
         assert federation.fetch_values("common", 5) == [0] * 4 + [1]
 
 
+@pytest.mark.usefixtures("master_port")
 def test_ddp_spawn_submits_the_training_of_both_ranks(tmp_path):
     with StepFederation(tmp_path) as federation:
         fit_module(federation.enroll_site(), [0, 1, 2, 3], strategy="ddp_spawn", devices=2)

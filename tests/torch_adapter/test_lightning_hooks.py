@@ -176,6 +176,7 @@ def test_sigterm_undoes_the_edit_of_a_validation(
     assert federation.fetch_values("common", 4) == private_values == expected_values
 
 
+@pytest.mark.usefixtures("master_port")
 def test_sigterm_undoes_the_average_in_a_spawned_rank(federation, loader):
     """Lightning calls `on_exception` only in the launcher's process."""
     callbacks = build_trainer(federation.enroll_site()).callbacks[:1]

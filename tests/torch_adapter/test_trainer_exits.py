@@ -176,6 +176,7 @@ def test_exit_from_a_hugging_face_callback_submits_the_steps(federation, tmp_pat
     assert federation.fetch_values("common", 2) == [1, 0]
 
 
+@pytest.mark.usefixtures("master_port")
 def test_slow_save_outlasts_an_exception_on_another_rank(federation, tmp_path):
     run_job(LIGHTNING_JOB, site_directory := federation.enroll_site(), tmp_path)
 
@@ -183,6 +184,7 @@ def test_slow_save_outlasts_an_exception_on_another_rank(federation, tmp_path):
     assert values[values != 0].tolist() == [0.5] * 4  # two examples of each rank
 
 
+@pytest.mark.usefixtures("master_port")
 def test_sigterm_inside_a_lightning_step_submits_the_steps(federation, tmp_path):
     job = run_job(TERMINATED_LIGHTNING_JOB, federation.enroll_site(), tmp_path)
     federation.cluster.close_round(TIMEOUT)
