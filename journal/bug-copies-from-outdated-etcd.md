@@ -9,6 +9,10 @@
 **Fix.** A copy drops an action or a report only once a commit explains its absence. It merges the charges, and keeps the newer statistics, as a restore does.
 Freezing the copy was rejected on paper: after an undetected return, it would lack all later commands of a finished study.
 
+**A regression of that fix**, found by another model's test: after an undetected return, new actions reuse the lost ones' sequence numbers. The copy kept the higher ones,
+so a restore repeated them last, and moved a name back. Now a new action in etcd removes the lost ones from the copy, and the replica logs them.
+If the survivor stopped before that, the restore finds a newer action with the same number in the ledger or the backup, repeats none of the survivor's, and names them.
+
 **Cost.** One read of the copies at the start, and the decoding of each changed charge or statistic.
 
 **Test.** `tests/replica/test_etcd_copies.py`.

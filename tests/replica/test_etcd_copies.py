@@ -6,8 +6,10 @@ from types import SimpleNamespace
 import pytest
 
 from blockfed.concurrency import run_until_first
+from blockfed.model.ledger import Action
 from blockfed.protocol.budget import Charge, Charges, Mechanism
 from blockfed.protocol.statistics import SiteStatistics
+from blockfed.server.cluster.restore_pending import read_pending_actions
 from blockfed.server.replica import etcd_copies
 
 
@@ -75,3 +77,35 @@ def test_commit_removes_the_entries_of_the_previous_round(run_replica):
     values = {key: value for key, value in NEW_VALUES.items() if key != "actions/5/0"}
 
     assert run_replica(values, 6) == values
+
+
+@pytest.mark.parametrize("key", ["actions/6/1", "actions/7/1"], ids=["same round", "next round"])
+def test_new_action_removes_the_lost_actions(run_replica, key):
+    run_replica(NEW_VALUES | {"actions/6/2": b"third"}, 5)
+
+    copied_values = run_replica(OLD_VALUES | {key: b"newer"}, 5)
+
+    actions = {name: value for name, value in copied_values.items() if name.startswith("actions/")}
+    assert actions == {"actions/5/0": b"first", key: b"newer"}
+    assert "evaluations/6/a/5/0" in copied_values
+
+
+@pytest.mark.parametrize("is_committed", [True, False], ids=["ledger", "backup"])
+@pytest.mark.parametrize("created_at", [9, 10, 20], ids=["older", "same", "newer"])
+def test_restore_repeats_no_lost_action_after_a_newer_one(
+    run_replica, tmp_path, caplog, is_committed, created_at
+):
+    """The survivor stopped before it copied the action that reused sequence number 0."""
+    actions = [
+        Action(sequence=index, created_at=10 + index, actor="a", command=command, arguments={})
+        for index, command in enumerate(["version pin", "version name"])
+    ]
+    run_replica({f"actions/6/{action.sequence}": action.encode() for action in actions}, 5)
+    other_actions = (actions[0].replace(created_at=created_at),)
+    ledger = SimpleNamespace(actions=other_actions * is_committed, action_count=int(is_committed))
+    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5 + is_committed))
+
+    result = read_pending_actions(tmp_path, restored, () if is_committed else other_actions)
+
+    assert result == ([] if created_at == 20 else actions[is_committed:])
+    assert ("version name" in caplog.text) == (created_at == 20)

@@ -100,7 +100,7 @@ def restore_backup(
         detail = "a site that was added after the backup needs no revocation"
         raise ConfigurationError(f"the backup has no sites {unknown}; {detail}")
     new_actions = [build_action(actor, "site revoke", name=name) for name in revoked_sites]
-    pending_actions = read_pending_actions(survivor_directory, restored)
+    pending_actions = read_pending_actions(survivor_directory, restored, snapshot.actions)
     replay.repeat_history(source)
     # They may depend on the actions of later ledgers, which are not restored.
     are_restored = next(source.read_later_records(), None) is None

@@ -1,6 +1,7 @@
 """The actions, evaluations and statistics of a backup and a survivor that no ledger holds."""
 
 import logging
+from collections.abc import Iterable
 from pathlib import Path
 
 from blockfed.model.evaluation import EvaluationReport
@@ -16,10 +17,19 @@ from blockfed.server.replica.etcd_copies import read_prefix_copy
 logger = logging.getLogger(__name__)
 
 
-def read_pending_actions(survivor_directory: Path | None, restored: VersionRecord) -> list[Action]:
+def read_pending_actions(
+    survivor_directory: Path | None, restored: VersionRecord, backup_actions: Iterable[Action]
+) -> list[Action]:
     """Return the survivor's actions that follow the ledger of `restored`, in order."""
     values = _read_round_values(survivor_directory, ACTION_PREFIX, restored)
-    actions = list_new_actions(restored.ledger, (decode_action(x.encode()) for _, x in values))
+    copied_actions = [decode_action(value.encode()) for _, value in values]
+    actions = list_new_actions(restored.ledger, copied_actions)
+    # Only an etcd that returned to an old snapshot reuses a sequence number.
+    times = {a.sequence: a.created_at for a in (*backup_actions, *restored.ledger.actions)}
+    if actions and any(times.get(a.sequence, 0) > a.created_at for a in copied_actions):
+        message = "the survivor's actions %s are not restored: etcd lost them before newer ones"
+        logger.warning(message, [action.command for action in actions])
+        return []
     if actions and (count := actions[0].sequence - restored.ledger.action_count):
         message = "the survivor's open round lacks the first %d actions after version %d"
         logger.warning(message, count, restored.manifest.number)

@@ -94,15 +94,23 @@ def _select_lost_values(
 ) -> dict[str, bytes]:
     """Return what must outlast etcd's `values`, which may come from an old snapshot of etcd.
 
-    Only a commit deletes a key: those of the round before `latest_number`.
+    Only a commit deletes a key: those of the round before `latest_number`. A new action supersedes
+    the lost ones, because it reuses their sequence numbers and a restore would repeat them last.
     """
+    has_new_action = any(
+        key.startswith(ACTION_PREFIX) and value != stored_values.get(key)
+        for key, value in values.items()
+    )
     lost_values = {}
     for key, old in stored_values.items():
         if (new := values.get(key)) == old:
             continue
         if key.startswith((ACTION_PREFIX, EVALUATION_PREFIX)):
             if new is None and int(key.split("/")[1]) >= latest_number:
-                lost_values[key] = old
+                if has_new_action:
+                    logger.warning("etcd lost %s, and has a newer action: %s", key, old.decode())
+                else:
+                    lost_values[key] = old
         elif new is None:
             lost_values[key] = old
         elif key.startswith(BUDGET_PREFIX):
