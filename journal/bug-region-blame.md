@@ -20,3 +20,15 @@ A wrong guess was that a revoked worker, which keeps registering, would make a f
 may lose two more attempts to the suspension of machines. A failed link at the leader costs one or two elections. Followers of 0.4.0 report no groups.
 
 **Test.** `tests/deterministic/test_region_blame.py`, and `python -m tests.deterministic --regions`.
+
+## A cut link beside a restricted update
+
+**Found by** an independent test of these fixes, by a model. A restricted sum below K can be added only in its own region, so no third region avoids the link.
+The end with fewer updates was suspended, and its restricted update became stale, although the other end's sites could have resent elsewhere.
+Now the end with fewer updates that cannot be resent elsewhere is suspended. A first rule counted only restricted updates, and in a run of real processes lost
+three exited sites' persisted updates to save one, so those count too. **Cost:** more sites may resend.
+
+**Open.** If both ends have such updates, as in the original case, one side's can become stale. That needs a relay of sums through the third region, which was not attempted.
+
+**Open.** A restricted update that was voided before a commit's first attempt cannot join a second attempt, so at `max_staleness` it becomes stale.
+Accepting it would let another region subtract the two attempts' sums, which `tests/deterministic/test_region_retries.py` shows. Both have tests in `tests/known_issues/test_regions.py`.

@@ -10,10 +10,16 @@ from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
 from blockfed.server.coordinator.workers.pool import CRASH_LOOP_RESTART_COUNT
-from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
+from tests.deterministic.regions import (
+    REGIONS,
+    WORKER_REGIONS,
+    create_region_config,
+    run_with_regions,
+)
 from tests.deterministic.test_group_faults import accept_all_sites, get_context, list_workers
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
+from tests.deterministic.test_region_updates import exit_sites, list_counted_ids, list_sites
 from tests.deterministic.test_regions import run_scenario, select_region
 from tests.deterministic.test_regressions import connect_operator
 
@@ -60,6 +66,45 @@ def test_group_whose_only_machine_has_no_route_is_suspended_although_it_has_more
         simulation.region_injector.heal_region("us")
 
     assert run_scenario(scenario, worker_locations=REGIONS).counts["voided_rounds"] > 0
+
+
+def list_uncounted_sites(allowed_regions, exiting_region=None, **options):
+    """Return the sites whose updates become stale while us and eu cannot exchange sums."""
+    uncounted_sites = []
+
+    async def scenario(simulation):
+        simulation.workload.is_calm = True
+        number = await accept_all_sites(simulation)
+        updates = list(get_context(simulation).state_store.round.updates.values())
+        await exit_sites(simulation, programs := list_sites(simulation, exiting_region))
+        simulation.auditor.faulty_regions.update(("us", "eu"))
+        block_links(simulation, list_workers(simulation, "us"), list_workers(simulation, "eu"))
+
+        await set_paused(simulation, False)
+        for offset in range(create_region_config().settings.rounds.max_staleness + 1):
+            await wait_for_record(simulation, number + offset)
+
+        counted_ids = list_counted_ids(simulation)
+        uncounted_sites.extend(u.site for u in updates if u.update_id not in counted_ids)
+        for site in programs:
+            site.node.start()
+        simulation.region_injector.heal_region("eu")
+
+    run_scenario(scenario, allowed_regions=allowed_regions, **options)
+    return uncounted_sites
+
+
+@pytest.mark.parametrize(
+    "locations", [WORKER_REGIONS, REGIONS], ids=["several machines", "one machine each"]
+)
+def test_cut_link_suspends_the_group_whose_updates_can_be_resent_elsewhere(locations):
+    assert list_uncounted_sites({"site-2": ("eu",)}, worker_locations=locations) == []
+
+
+def test_cut_link_spares_the_persisted_updates_of_more_exited_sites():
+    sites = list_uncounted_sites({"site-2": ("eu",)}, "us", worker_locations=REGIONS)
+
+    assert set(sites) <= {"site-2"}
 
 
 @pytest.mark.parametrize("seed", range(3))

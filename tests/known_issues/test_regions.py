@@ -8,15 +8,16 @@ import numpy as np
 import pytest
 
 from blockfed import Client
-from blockfed.protocol import sites, workers
+from blockfed.protocol import replicas, sites, workers
 from blockfed.server.coordinator.updates import submission
 from blockfed.testing import LocalCluster
 from tests.deterministic import test_voided_resends as resends
-from tests.deterministic.regions import create_region_config, run_with_regions
+from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_accepted_updates import close_round
 from tests.deterministic.test_group_faults import accept_all_sites
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
+from tests.deterministic.test_region_blame import block_links, list_uncounted_sites
 from tests.deterministic.test_region_conflicts import CONFLICTING_POLICIES, list_hold_reasons
 from tests.deterministic.test_region_updates import (
     commit_round,
@@ -132,3 +133,33 @@ def test_persisted_update_counts_although_its_region_stays_lost():
     run_scenario(scenario)
 
     assert not uncounted_ids
+
+
+def test_restricted_updates_at_both_ends_of_a_cut_link_count():
+    allowed_regions = {"site-2": ("eu",), "site-3": ("us",)}
+
+    assert list_uncounted_sites(allowed_regions, worker_locations=REGIONS) == []
+
+
+def test_restricted_resend_at_max_staleness_counts_after_a_failed_commit():
+    counted_sites = set()
+
+    async def scenario(simulation):
+        def fail_first_vote(step, *_):
+            if step == replicas.VOTE.path and not is_voting.is_set():
+                is_voting.set()
+                for replica in simulation.cluster.replicas:
+                    simulation.injector.fill_disk(replica, 25)
+
+        number, is_voting = await accept_all_sites(simulation), asyncio.Event()
+        block_links(simulation, [simulation.workload.sites[3].node], simulation.cluster.workers)
+        await resends.void_all_groups(simulation)
+        simulation.cluster.fabric.step_observers.append(fail_first_vote)
+        await set_paused(simulation, False)
+        await simulation.wait_until(is_voting.is_set, "the sums have crossed")
+        simulation.region_injector.heal_region("us")
+        counted_sites.update((await wait_for_record(simulation, number)).ledger.updates_by_site)
+
+    resends.run_scenario(scenario, max_staleness=0, allowed_regions={"site-3": ("us",)})
+
+    assert "site-3" in counted_sites

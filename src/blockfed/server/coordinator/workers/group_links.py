@@ -78,7 +78,11 @@ class GroupLinks:
         elif sum(f in current for f in repeats) >= MIN_FAILURE_COUNT:
             name = min(
                 (end.group_name for end in common_ends or failure.ends),
-                key=lambda name: (-self._count_peers(name), open_round.group_update_counts[name]),
+                key=lambda name: (
+                    -self._count_peers(name),
+                    self._count_confined_updates(name, open_round),
+                    open_round.group_update_counts[name],
+                ),
             )
             logger.warning("group %r is suspended: %r cannot read from %r", name, *failure.link)
             self._groups[name].suspend_workers()
@@ -89,6 +93,21 @@ class GroupLinks:
             member.report and not member.report.is_draining
             for member in members
             if member.info.machine != worker.machine
+        )
+
+    def _count_confined_updates(self, group_name: str, open_round: OpenRound) -> int:
+        """Count the group's updates that no other active group may receive after a void.
+
+        Their `allowed_regions` exclude those groups, or they are persisted, so their sites may
+        have exited.
+        """
+        regions = {g.region for g in self._groups.values() if g.is_active and g.name != group_name}
+        table = open_round.table
+        return sum(
+            table.get_member(site).persisted is not None
+            or (member.allowed_regions is not None and regions.isdisjoint(member.allowed_regions))
+            for site, member in table.members.items()
+            if member.group_name == group_name and site in open_round.updates
         )
 
     def _count_partners(self, machine: Machine) -> int:
