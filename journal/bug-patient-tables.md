@@ -18,8 +18,9 @@ That stays: the file has no delimiter to decide it, and a guess misreads `245.20
 
 An independent test of the connectors, by a model, found two files that 0.4.0 had refused and that this reader misread. A title row `Sorted by:,Diagnosis,` was taken for the header,
 so the column of physicians was sent. A second row that alone has the names in its columns is now an error. Refusing every such row would refuse a column `edema` with the value `edema`,
-and requiring a heading in each column would refuse the index column that pandas writes. A further test found that one label `Hernia` beside a column `Hernia` was refused too,
-so that row must also have more cells than the first, or as many and no number. A table of only text with exactly one such label is still refused. Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
+and requiring a heading in each column would refuse the index column that pandas writes. A further test found that one label `Hernia` beside a column `Hernia` is refused too.
+Requiring that row to have more cells than the first, or as many and no number, was undone: a wide title, or a heading such as `2023`, then sent the wrong column again.
+The two files have the same form, so that refusal stays. Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
 
 **Cost.** A column in which every fraction has three decimals is refused, unless the delimiter is a comma. Empty rows that a spreadsheet leaves below the data
 count as missing values; a warning gives their number.

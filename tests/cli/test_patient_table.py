@@ -22,7 +22,11 @@ def read_ages(tmp_path, text, encoding="utf-8"):
         ('age\r\n61\r\n""\r\n\r\n7\r\n', [61, None, None, 7]),
         ("Patients, 2026\n\nward;AGE \na;61,5\nb;NA\n", [61.5, None]),
         ("age\n61,5\n7\n", [61.5, 7]),
-        (",age,exclusion\n0,61,\n1,7,age\n", [61, 7]),
+        pytest.param(
+            ",age,exclusion\n0,61,\n1,7,age\n",
+            [61, 7],
+            marks=pytest.mark.xfail(strict=True, reason="that row could be the header"),
+        ),
         ('age\n61\n""\n\n\n', [61, None]),
         ("age\n" + "1\n" * 12 + "12\n0\n", [1] * 12 + [12, 0]),
         pytest.param(
@@ -55,6 +59,8 @@ def test_numbers(tmp_path, text, expected):
         ("Sorted by:,Age,\n,,\nid,weight,age\n1,80,61\n", "lines 1 and 3 both"),
         ("Sorted by:,Age,\nid,2026,age\n1,80,61\n", "lines 1 and 2 both"),
         ("Sorted by:,Age\nage,weight\n61,80\n", "lines 1 and 2 both"),
+        ("By:,Age,Date:,today\nid,weight,age,\n1,80,61,\n", "lines 1 and 2 both"),
+        ("By:,Age,ascending\nid,2023,age\n1,80,61\n", "lines 1 and 2 both"),
         ("ward,age\na,61,5\n", "line 2 has 3 fields"),
         ("ward,age\na,<5\n", "line 2: 'age' is not a number"),
         ('age\tnote\n61\t"mild\n7\t"severe\n', "line 2: invalid CSV"),

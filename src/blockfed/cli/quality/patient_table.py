@@ -68,10 +68,11 @@ def _check_single_header(table: Table, rows: Sequence[Row], names: Sequence[str]
     A header has `names` in columns in which no different row has them, unlike a category's value.
     """
     expected_headings = sorted(set(map(_normalize_heading, names)))
+    header = list(map(_normalize_heading, table.header))
     line_numbers: dict[tuple[int, ...], dict[tuple[str, ...], int]] = defaultdict(dict)
     for line_number, cells in rows[:MAX_TITLE_ROW_COUNT]:
         headings = list(map(_normalize_heading, cells))
-        if set(headings).issuperset(expected_headings) and _may_replace_header(cells, table):
+        if headings != header and set(headings).issuperset(expected_headings):
             indexes = tuple(map(headings.index, expected_headings))
             line_numbers[indexes].setdefault(tuple(cells), line_number)
     for line_number, *other_line_numbers in map(dict.values, line_numbers.values()):
@@ -80,16 +81,6 @@ def _check_single_header(table: Table, rows: Sequence[Row], names: Sequence[str]
                 f"lines {table.header_line_number} and {line_number} both name the columns; "
                 "delete the rows above the header, or rename a column that equals a cell's value"
             )
-
-
-def _may_replace_header(cells: list[str], table: Table) -> bool:
-    """A header has more cells than a title, or no number. An index column has no heading."""
-    excess_count = sum(map(bool, cells[1:])) - sum(map(bool, table.header[1:]))
-    if excess_count or [*map(_normalize_heading, cells)] == [
-        *map(_normalize_heading, table.header)
-    ]:
-        return excess_count > 0
-    return not any(parse_number(cell, table.delimiter) for cell in cells)
 
 
 def _list_rows(table: Table) -> list[Row]:
