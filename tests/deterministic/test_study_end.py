@@ -15,7 +15,7 @@ from tests.deterministic.test_persistence import accept_all_sites, exit_sites
 from tests.deterministic.test_regressions import connect_operator, run_scenario
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(6))
 def test_random_schedule(seed):
     result = run_steering_schedule(seed)
 
