@@ -40,20 +40,34 @@ The table has the advances in 24 rounds, with K = 3 and, unless the row says oth
 | After two holds by one site, three large sites replace all members | 22 | 9 | 22 | 22 |
 | 12 large sites in turn | 0 | 8 | 1 | **8** |
 | The same, each for two rounds | 6 | 8 | 6 | 6 |
-| After two holds by two sites, three large sites replace all members | 22 | 9 | 22 | **9** |
+| After two holds by two sites, three large sites replace all members | 22 | 9 | 22 | **20** |
 | 12 sites with `min_contributors` 9 in turn | 0 | 8 | 1 | 1 |
 | Five sites that all have `min_contributors` 5, one absent for two rounds | 21 | 9 | 9 | 22 |
 | The same, and five more join | 22 | 9 | 22 | 22 |
 
 Now a weight is also judged if two sites have dominated, and its site was absent from the last hold. The two bold rows have the same ledger and the same first update in round 3,
-so no verdict that ignores the order of arrival is best in both. The first recurs for as long as the sites take turns, and the second ends after 13 rounds.
+so no verdict that ignores the order of arrival is best in both. The first recurs for as long as the sites take turns, and the second ends after two rounds (see below).
 The table also showed that sites with a common `min_contributors` were all refused, because each counted among the K others that would advance the block.
 The record now has each member's value, and those K must meet their own policies. Sites with a high value that submit in turn still each hold the block once.
 
 The same test showed that the checker explained two holds by updates without outcomes that were submitted after both, or that it counted in both.
 Such an update must now precede the first knowledge of the version, and two holds need 2K updates, of which two can dominate.
 
+A further independent test, by a model, had five equal large sites refused for 13 rounds after two of them had dominated: their own refusals left each round below K,
+which kept the record. Absent sites are now judged only while few such rounds have followed the last hold. These are the advances in 24 rounds for each limit:
+
+| Skipped rounds after which absent sites are still judged | 12 (before) | **1** | 0 |
+|---|---|---|---|
+| After two holds by two sites, three large sites replace all members | 9 | 20 | 21 |
+| 12 large sites in turn | 8 | 8 | 8 |
+| The same, with one empty round after each | 4 | 4 | 0 |
+| The same, with two | 2 | 0 | 0 |
+
+A limit of 0 gains one round once, but loses sites that take two rounds for an update.
+That test also had two sites with `min_contributors` 5, of which one missed two rounds: the other is then refused, and the first holds the block a third time. That stays open.
+Judging every site's policy would again refuse sites that have held nothing.
+
 **Cost.** The record of a withheld block has a share for each site. Sites can still dominate in turn below feature level 5, or beside fewer than K others.
-A refusal can last for 13 rounds if the others have left or are refused too. A large site that joins after holds by a single site holds the block once, as in 0.4.0.
+The refusal of a site that has held the block can last for 13 rounds if the others have left or are refused too. A large site that joins after holds by a single site holds the block once, as in 0.4.0.
 
 **Test.** `tests/coordinator/test_dominant_sites.py`, and `tests/faults/test_masked_history.py`.

@@ -174,6 +174,35 @@ def test_large_sites_that_replace_all_members_after_two_dominant_sites_are_accep
     assert run_rounds([*rounds, create_headers(*[900] * 3, prefix="x")])[-1] == (None, [])
 
 
+def test_absent_sites_are_refused_for_at_most_two_rounds_with_too_few_contributors():
+    large = create_headers(*[900] * 5, prefix="x")
+    holds = [[*create_headers(50, 50, 50), header] for header in large[:2]]
+
+    results = run_rounds([*holds, *[large] * 4])
+
+    assert results[4:] == [(None, ["x-0", "x-1"]), (None, [])]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="absent sites are judged for two rounds after a hold"
+)
+def test_block_advances_beside_large_sites_that_submit_in_turn_in_every_third_round():
+    rounds = []
+    for site in "abcdef":
+        rounds += [[*create_headers(50, 50, 50), create_header(site, 900)], [], []]
+
+    assert None in [reason for reason, _ in run_rounds(rounds)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the site that was in the holds is refused"
+)
+def test_block_advances_if_a_returning_site_meets_the_min_contributors_of_another():
+    headers = [*create_headers(50, 50, 50), create_header("a", 50, 5), create_header("b", 50, 5)]
+
+    assert run_rounds([headers[:4], headers[:4], headers])[-1][0] is None
+
+
 def test_sites_are_accepted_once_their_common_min_contributors_is_reached():
     headers = [create_header(f"site-{index}", 50, min_contributors=5) for index in range(5)]
 

@@ -244,6 +244,20 @@ def test_site_that_was_in_neither_hold_is_not_refused(counts, is_complete):
     assert "P7" in {violation.promise for violation in violations}
 
 
+@pytest.mark.parametrize(("skipped_round_count", "promises"), [(0, set()), (1, set()), (2, {"P7"})])
+def test_absent_site_is_refused_only_in_the_two_rounds_after_a_hold(skipped_round_count, promises):
+    server = ModelServer()
+    for counts in [[1000, 10, 10, 10], [10, 1000, 10, 10], *[[]] * skipped_round_count]:
+        server.commit_version(submit_updates(server, counts), lambda *_: [])
+    fields = {"sequence": 1, "base_version": server.latest, "example_counts": {"trunk": 1000}}
+    server.refuse_update(server.record_event(Submit(actor="site-4", **fields)), "invalid_envelope")
+    server.record_event(LatestRead(actor=OPERATOR, number=server.latest, is_final=True))
+
+    violations = check_history(PROBE.replace(is_masked=True), server.events)
+
+    assert {violation.promise for violation in violations} == promises
+
+
 @pytest.mark.parametrize(
     ("update_count", "is_submitted_late", "is_permitted"),
     [(2, False, True), (1, False, False), (2, True, False)],

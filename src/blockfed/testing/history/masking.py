@@ -9,6 +9,7 @@ from blockfed.testing.history.index import History, UpdateKey
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE
 
 MAX_SKIPPED_ROUNDS = 12  # between two holds that refuse a site, and after them
+MAX_SKIPPED_ROUNDS_FOR_ABSENT_SITES = 1  # after the last hold, if the site has dominated none
 MIN_LOST_WORKER_COUNT = 2  # an owner and its backup
 
 
@@ -76,7 +77,8 @@ def may_exclude_update(history: History, number: int, block: str, update: Submit
     """Return whether the round after `number` may refuse `update`, so that `block` advances.
 
     The block's last two or more rounds with K members must be holds with a dominant site. This
-    site must have dominated one, or else be absent from the last while two sites have dominated.
+    site must have dominated one, or else be absent from the last while two sites have dominated
+    and at most `MAX_SKIPPED_ROUNDS_FOR_ABSENT_SITES` rounds have followed it.
     The last must have K other members of which none dominates, and `update` must dominate all of
     its members that remain without the dominant ones.
     """
@@ -96,7 +98,8 @@ def may_exclude_update(history: History, number: int, block: str, update: Submit
         }
         sums = _list_sums(history, last_number, block)
         is_member = any(member.update.actor == site and member.min_weight for member in sums[0])
-        if site not in dominant_sites and (is_member or len(dominant_sites) < 2):
+        is_recent = number - last_number <= MAX_SKIPPED_ROUNDS_FOR_ABSENT_SITES
+        if site not in dominant_sites and (is_member or len(dominant_sites) < 2 or not is_recent):
             continue
         for members in sums[: 1 if block in update.buffer_only_blocks else 2]:
             others = [member for member in members if member.update.actor != site]

@@ -17,6 +17,7 @@ from blockfed.server.coordinator.rules.round import OpenRound
 
 MIN_CONSECUTIVE_HOLDS = 2  # a single hold may be due to which sites took part
 MAX_SKIPPED_ROUNDS = 12  # slow sites reach K only in some rounds; absent ones must not count
+MAX_SKIPPED_ROUNDS_FOR_ABSENT_SITES = 1  # the refusals themselves can leave a round below K
 
 
 def record_withheld_sums(parent: Ledger, ledger: Ledger, min_counts: Mapping[str, int]) -> Ledger:
@@ -61,6 +62,7 @@ def describe_withholding(
     A policy is judged if its site was in one of the holds, and a weight if its site dominated one.
     Once two sites have dominated, so is the weight of each site that is absent from the last hold:
     large sites that submit in turn would otherwise each hold the block before every advance.
+    That ends after `MAX_SKIPPED_ROUNDS_FOR_ABSENT_SITES`, since they may have replaced the members.
     """
     sums, share = find_withheld_sums(open_round.parent.ledger), limits.max_weight_share
     for section in header.sections:
@@ -81,7 +83,9 @@ def describe_withholding(
         total = math.fsum(weight for site, weight in members.items() if site != header.site)
         dominant_sites = {site for site, value in withheld.max_shares.items() if value > share}
         is_weight_judged = header.site in dominant_sites or (
-            len(dominant_sites) > 1 and header.site not in withheld.weights
+            len(dominant_sites) > 1
+            and header.site not in withheld.weights
+            and withheld.skipped_round_count <= MAX_SKIPPED_ROUNDS_FOR_ABSENT_SITES
         )
         has_held = header.site in withheld.max_shares
         if has_held and header.min_contributors > len(members):
