@@ -18,6 +18,8 @@
 **Regression.** The first fix accepted only the certain part, and took an uncounted label for 0. An independent test of it, by a model, found that an ordinary site then never sent:
 with slides in half of the rows, that part is 0 for half an epoch, and other sites' updates replace the kept blocks in each round (0 of 10 rounds, against 10 of 10 before).
 
+A further test found that the new error refused a sampler of 1,599 rows on two ranks, because Lightning pads the epoch to 1,600. Counts now describe the sampler's rows if they match the epoch within that padding.
+
 **Rejected.** Counting the rows that an encoder read: a first axis may count tiles or tokens, placeholder rows would count, and labels are not seen.
 Raising in the first uncounted step: an error's exit drops the steps since the snapshot.
 Giving a logged value the size of one micro-batch: its name does not show whether it describes training, a validation or the labelled rows.

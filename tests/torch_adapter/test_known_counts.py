@@ -11,7 +11,7 @@ from blockfed import Client, PolicyError
 from blockfed.errors import ConfigurationError
 from blockfed.torch import join_continuously, join_federation
 from blockfed.torch.loops.callback import ContinuousCallback
-from blockfed.torch.loops.examples import ExampleCounter
+from blockfed.torch.loops.examples import BatchCounter, ExampleCounter
 from tests.torch_adapter.models import MultimodalModel, make_version, train_model
 
 COUNTS = {"report": 3000, "xray": 300}
@@ -83,6 +83,19 @@ def test_sampler_without_a_share_raises_before_training(directory):
     loader = DataLoader(range(3000), sampler=SubsetRandomSampler(range(2000)))
     with pytest.raises(ConfigurationError, match=r"may draw no example of .?xray"):
         ContinuousCallback(directory, COUNTS, timeout=60).start_training(MultimodalModel(), loader)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "expected_count"), [(1600, 320), (1597, 320), (1596, 0), (1601, 0)]
+)
+def test_counts_describe_an_epoch_that_is_padded_for_the_ranks(row_count, expected_count):
+    sampler = SubsetRandomSampler(range(400))
+    sampler.num_replicas = 4  # as in Lightning's DistributedSamplerWrapper
+    counter = BatchCounter(DataLoader(range(2000), sampler=sampler), rank_count=4)
+
+    shares = counter.compute_shares({"report": row_count, "xray": 320})
+
+    assert shares.counts["xray"] == expected_count
 
 
 def test_uncounted_loop_raises_and_keeps_its_steps(cluster, directory, caplog):

@@ -194,6 +194,7 @@ class BatchCounter:
         self._data_set_size = get_length(getattr(data_loader, "dataset", ()))
         sampler = find_sampler(data_loader)
         self._epoch_size = get_length(sampler) * getattr(sampler, "num_replicas", rank_count)
+        self._max_padding_count = getattr(sampler, "num_replicas", 1) - 1  # for equal shards
         self._is_uniform = sampler is None or type(sampler).__name__ in UNIFORM_SAMPLER_NAMES
         self._row_count = self._reported_row_count = 0
         self._max_row_count = sys.maxsize
@@ -220,8 +221,8 @@ class BatchCounter:
         size = max(1, self._data_set_size, largest_count)
         if self._is_uniform or not self._epoch_size:
             return RowShares(size, counts)
-        if largest_count == self._epoch_size:  # the counts describe the sampler's rows
-            return RowShares(largest_count, counts)
+        if largest_count and 0 <= self._epoch_size - largest_count <= self._max_padding_count:
+            return RowShares(largest_count, counts)  # the counts describe the sampler's rows
         if (
             self._row_count
             and not self._has_warned
