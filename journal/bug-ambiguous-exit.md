@@ -8,6 +8,9 @@ In one process too, that error dropped the steps at an exit, at the block's end,
 **Fix.** `RecordStore` keeps the store until the loop ends, so that job commits both encoders. If the last update is still ambiguous, the exit writes those blocks to `unsubmitted.safetensors` and sends the others.
 A new block that shares a modality or label with an ambiguous one goes to the file too, because the count 0 would omit it. The block's end raises after that.
 
+**Regression.** An independent test of this fix, by a model, found that an ambiguous slide also omitted the report encoder, through a fusion block of both.
+A block's modalities now count only if no other ambiguous block has a proper subset of them. If the fusion block alone is ambiguous, all of them still count.
+
 **Unchanged.** With `join_federation` on rank 0 alone, `submit` still raises, and leaving the loop writes every trained block to that file. Committing them would need the guess that was deleted.
 While an update is pending, an exit carries the other blocks and drops an ambiguous block's steps since the snapshot, with a warning: a file would contain the pending update too.
 

@@ -72,3 +72,22 @@ def test_ambiguous_blocks_are_saved_and_the_others_are_sent(cluster, cause):
     assert torch.equal(saved["slide.bias"], model.slide.bias)
     assert torch.equal(saved["fusion.weight"], model.fusion.weight)
     assert not torch.equal(saved["report.weight"], model.report.weight)  # it would count twice
+
+
+def test_fusion_block_omits_no_encoder_of_its_other_modality(cluster):
+    model, directory = Model(), cluster.enroll_site("fixed_row", list(COUNTS))
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    with (  # noqa: PT012
+        pytest.raises(AmbiguousTrainingError) as error_info,
+        join_continuously(model, directory, COUNTS, timeout=TIMEOUT) as site,
+    ):
+        for _ in range(12):
+            optimizer.zero_grad()
+            model(torch.randn(1, 8), torch.arange(8.0)[None]).square().mean().backward()
+            optimizer.step()
+            site.finish_step(example_count=1)
+
+    assert error_info.value.blocks == ["fusion", "slide_encoder"]
+    assert cluster.operator.get_status().update_counts.get("accepted") == 1
+    (update,) = cluster.operator.get_record(cluster.close_round(TIMEOUT)).ledger.updates
+    assert list(update.example_counts) == ["report_encoder"]

@@ -93,11 +93,16 @@ class SnapshotProgress(SiteProgress):
     def save_ambiguous_blocks(self, blocks: Collection[str]) -> set[str]:
         """Write `blocks` to `unsubmitted.safetensors`, and return what an update must omit.
 
-        That includes each new block that the count 0 for one of their modalities would omit.
+        That includes each new block that the count 0 for one of their modalities would omit. A
+        block adds only its name if another of `blocks` has a proper subset of its modalities.
         """
         binding = self.session.binding
         keys = {x.name: {x.name, *x.modalities, *x.labels} for x in binding.schema.blocks}
-        ambiguous_keys = {key for block in blocks for key in keys[block]}
+        modalities = {x.name: set(x.modalities) for x in binding.schema.blocks if x.name in blocks}
+        ambiguous_keys = set(blocks)
+        for block in blocks:
+            if not any(other and other < modalities[block] for other in modalities.values()):
+                ambiguous_keys |= keys[block]
         omitted_blocks = {x for x in keys if keys[x] & ambiguous_keys} - self.record.blocks
         with log_save_errors("the ambiguous blocks were not saved"):
             other_blocks = binding.shared_blocks - omitted_blocks
