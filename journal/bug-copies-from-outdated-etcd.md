@@ -13,6 +13,10 @@ Freezing the copy was rejected on paper: after an undetected return, it would la
 so a restore repeated them last, and moved a name back. Now a new action in etcd removes the lost ones from the copy, and the replica logs them.
 If the survivor stopped before that, the restore finds a newer action with the same number in the ledger or the backup, repeats none of the survivor's, and names them.
 
+**A regression of that**, found by a third test: the replicas' own `revocations repeat` was such a new action, so a restore lost a confirmed name without a message.
+The copy now keeps superseded and overwritten actions under their digests, and a restore names them. It does not repeat them, because their order is unknown.
+A commit that the replica had not yet seen also looked like a loss, and caused a false warning. Only a new action with the same or a lower sequence number now supersedes one.
+
 **Cost.** One read of the copies at the start, and the decoding of each changed charge or statistic.
 
 **Test.** `tests/replica/test_etcd_copies.py`.

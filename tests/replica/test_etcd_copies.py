@@ -90,6 +90,34 @@ def test_new_action_removes_the_lost_actions(run_replica, key):
     assert "evaluations/6/a/5/0" in copied_values
 
 
+@pytest.mark.parametrize("key", ["actions/6/1", "actions/7/1"], ids=["same round", "next round"])
+def test_restore_names_the_superseded_actions(run_replica, tmp_path, caplog, key):
+    def encode_action(sequence, command):
+        fields = {"created_at": 10, "actor": "a", "arguments": {}}
+        return Action(sequence=sequence, command=command, **fields).encode()
+
+    values = {"actions/6/1": encode_action(1, "version pin")}
+    run_replica(values | {"actions/6/2": encode_action(2, "version name")}, 5)
+    for _ in range(2):
+        run_replica({key: encode_action(1, "revocations repeat")}, 5)
+    caplog.clear()
+    ledger = SimpleNamespace(actions=(), action_count=1)
+    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
+
+    actions = read_pending_actions(tmp_path, restored, ())
+
+    assert "version name" not in [action.command for action in actions]
+    assert "['version pin', 'version name'] are not restored" in caplog.text
+
+
+def test_commit_that_the_replica_has_not_seen_supersedes_nothing(run_replica, caplog):
+    run_replica({"actions/5/0": b"first"}, 5)
+    run_replica({"actions/7/1": b"second"}, 5)
+
+    assert run_replica({"actions/7/1": b"second"}, 6) == {"actions/7/1": b"second"}
+    assert "etcd lost" not in caplog.text
+
+
 @pytest.mark.parametrize("is_committed", [True, False], ids=["ledger", "backup"])
 @pytest.mark.parametrize("created_at", [9, 10, 20], ids=["older", "same", "newer"])
 def test_restore_repeats_no_lost_action_after_a_newer_one(
@@ -109,3 +137,14 @@ def test_restore_repeats_no_lost_action_after_a_newer_one(
 
     assert result == ([] if created_at == 20 else actions[is_committed:])
     assert ("version name" in caplog.text) == (created_at == 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md: their order is unknown")
+def test_restore_repeats_a_lost_action_that_no_newer_one_contradicts(run_replica, tmp_path):
+    for command in ("version name", "revocations repeat"):
+        action = Action(sequence=0, created_at=10, actor="a", command=command, arguments={})
+        run_replica({"actions/6/0": action.encode()}, 5)
+    ledger = SimpleNamespace(actions=(), action_count=0)
+    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
+
+    assert "version name" in [x.command for x in read_pending_actions(tmp_path, restored, ())]

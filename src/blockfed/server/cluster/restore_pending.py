@@ -12,7 +12,9 @@ from blockfed.protocol.statistics import SiteStatistics
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
 from blockfed.server.coordinator.state.audit import decode_action, list_new_actions
-from blockfed.server.replica.etcd_copies import read_prefix_copy
+from blockfed.server.replica.etcd_copies import SUPERSEDED_PREFIX, read_prefix_copy
+
+SUPERSEDED_MESSAGE = "the survivor's actions %s are not restored: etcd lost them before newer ones"
 
 logger = logging.getLogger(__name__)
 
@@ -21,14 +23,14 @@ def read_pending_actions(
     survivor_directory: Path | None, restored: VersionRecord, backup_actions: Iterable[Action]
 ) -> list[Action]:
     """Return the survivor's actions that follow the ledger of `restored`, in order."""
+    _log_superseded_actions(survivor_directory)
     values = _read_round_values(survivor_directory, ACTION_PREFIX, restored)
     copied_actions = [decode_action(value.encode()) for _, value in values]
     actions = list_new_actions(restored.ledger, copied_actions)
     # Only an etcd that returned to an old snapshot reuses a sequence number.
     times = {a.sequence: a.created_at for a in (*backup_actions, *restored.ledger.actions)}
     if actions and any(times.get(a.sequence, 0) > a.created_at for a in copied_actions):
-        message = "the survivor's actions %s are not restored: etcd lost them before newer ones"
-        logger.warning(message, [action.command for action in actions])
+        logger.warning(SUPERSEDED_MESSAGE, [action.command for action in actions])
         return []
     if actions and (count := actions[0].sequence - restored.ledger.action_count):
         message = "the survivor's open round lacks the first %d actions after version %d"
@@ -71,12 +73,19 @@ def select_newer_statistics(
     return {k: v for k, v in copied_values.items() if get_time(v) >= get_time(values.get(k))}
 
 
+def _log_superseded_actions(survivor_directory: Path | None) -> None:
+    values = (survivor_directory and read_prefix_copy(survivor_directory, ACTION_PREFIX)) or {}
+    texts = [text for key, text in values.items() if key.startswith(SUPERSEDED_PREFIX)]
+    if actions := sorted((decode_action(x.encode()) for x in texts), key=lambda x: x.sequence):
+        logger.warning(SUPERSEDED_MESSAGE, [action.command for action in actions])
+
+
 def _read_round_values(
     survivor_directory: Path | None, prefix: str, restored: VersionRecord
 ) -> list[tuple[int, str]]:
     """Return each value with its round's number. The ledgers have those of earlier rounds."""
     items = read_survivor_copy(survivor_directory, prefix).items()
-    values = ((int(key.split("/")[1]), value) for key, value in items)
+    values = ((int(key.split("/")[1]), value) for key, value in items if key.startswith(prefix))
     return [(number, value) for number, value in values if number >= restored.manifest.number]
 
 

@@ -27,6 +27,7 @@ from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.records import read_record, write_record
 
 COPIED_PREFIXES = (ACTION_PREFIX, BUDGET_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX)
+SUPERSEDED_PREFIX = "superseded/"  # + digest: a lost action, which only the actions' copy has
 MIN_INTERVAL_SECONDS = 0.5
 MAX_BYTES_PER_SECOND = 256 << 10  # of each prefix, so that large evaluations delay no action
 RETRY_SECONDS = 5
@@ -97,20 +98,23 @@ def _select_lost_values(
     Only a commit deletes a key: those of the round before `latest_number`. A new action supersedes
     the lost ones, because it reuses their sequence numbers and a restore would repeat them last.
     """
-    has_new_action = any(
-        key.startswith(ACTION_PREFIX) and value != stored_values.get(key)
+    new_sequences = [
+        _get_sequence(key)
         for key, value in values.items()
-    )
+        if key.startswith(ACTION_PREFIX) and value != stored_values.get(key)
+    ]
     lost_values = {}
     for key, old in stored_values.items():
         if (new := values.get(key)) == old:
             continue
         if key.startswith((ACTION_PREFIX, EVALUATION_PREFIX)):
-            if new is None and int(key.split("/")[1]) >= latest_number:
-                if has_new_action:
-                    logger.warning("etcd lost %s, and has a newer action: %s", key, old.decode())
-                else:
-                    lost_values[key] = old
+            if int(key.split("/")[1]) < latest_number:
+                continue
+            if new_sequences and min(new_sequences) <= _get_sequence(key):
+                logger.warning("etcd lost %s, and has a newer action: %s", key, old.decode())
+                lost_values[f"{SUPERSEDED_PREFIX}{compute_digest(old)}"] = old
+            elif new is None:
+                lost_values[key] = old
         elif new is None:
             lost_values[key] = old
         elif key.startswith(BUDGET_PREFIX):
@@ -120,6 +124,10 @@ def _select_lost_values(
         elif SiteStatistics.decode(old).reported_at > SiteStatistics.decode(new).reported_at:
             lost_values[key] = old
     return lost_values
+
+
+def _get_sequence(action_key: str) -> int:
+    return int(action_key.rpartition("/")[2])
 
 
 def _write_copy(path: Path, values: dict[str, bytes]) -> None:
