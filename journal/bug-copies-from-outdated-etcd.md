@@ -17,6 +17,8 @@ If the survivor stopped before that, the restore finds a newer action with the s
 The copy now keeps superseded and overwritten actions under their digests, and a restore names them. It does not repeat them, because their order is unknown.
 A commit that the replica had not yet seen also looked like a loss, and caused a false warning. Only a new action with the same or a lower sequence number now supersedes one.
 
+**Still open.** The warning also names a command that the backup has, or that the operator has repeated. Excluding the backup's, and printing each one's time and arguments, was not tried.
+
 **Cost.** One read of the copies at the start, and the decoding of each changed charge or statistic.
 
 **Test.** `tests/replica/test_etcd_copies.py`.

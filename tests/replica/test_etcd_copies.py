@@ -148,3 +148,19 @@ def test_restore_repeats_a_lost_action_that_no_newer_one_contradicts(run_replica
     restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
 
     assert "version name" in [x.command for x in read_pending_actions(tmp_path, restored, ())]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_restore_does_not_name_a_superseded_action_that_the_backup_has(
+    run_replica, tmp_path, caplog
+):
+    first = Action(sequence=0, created_at=10, actor="a", command="version name", arguments={})
+    for action in (first, first.replace(created_at=20, command="version pin")):
+        run_replica({"actions/6/0": action.encode()}, 5)
+    caplog.clear()
+    ledger = SimpleNamespace(actions=(), action_count=0)
+    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
+
+    read_pending_actions(tmp_path, restored, [first])
+
+    assert "version name" not in caplog.text
