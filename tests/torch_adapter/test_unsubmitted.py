@@ -1,4 +1,3 @@
-import contextlib
 import subprocess
 import sys
 
@@ -8,6 +7,7 @@ from safetensors.torch import load_file
 from torch.testing import assert_close
 
 from blockfed.torch import join_federation
+from tests.support import wait_until
 from tests.torch_adapter.models import MultimodalModel, get_shared_state, make_inputs, train_model
 from tests.torch_adapter.test_federation import COUNTS, TIMEOUT, fetch_state, select_floats
 
@@ -31,12 +31,14 @@ def test_training_without_submit_is_saved_for_the_submit_command(
     assert "'encoder.xray'" in caplog.text
     assert str(path) in caplog.text
 
+    def has_accepted_update():
+        return cluster.operator.get_status(TIMEOUT).update_counts.get("accepted")
+
+    cluster.close_round(timeout=TIMEOUT)  # commits any update of an earlier test
     command = [sys.executable, "-m", "blockfed", "submit", site_directory, path]
     with subprocess.Popen([*command, "--count=report=16", "--count=xray=16"]) as process:
-        while process.poll() is None:
-            cluster.close_round(timeout=TIMEOUT)
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                process.wait(2)
+        wait_until(lambda: process.poll() is not None or has_accepted_update(), TIMEOUT)
+        cluster.close_round(timeout=TIMEOUT)
 
     assert process.returncode == 0
     assert_close(select_floats(fetch_state(site_directory)), select_floats(trained_state))
