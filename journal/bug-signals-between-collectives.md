@@ -32,4 +32,4 @@ with 0.4.0, alternately; that includes this release's copy of the private shards
 
 **The benchmark's oracle** accepted every ignored `KeyboardInterrupt`, but failed to parse a traceback with an empty line. It now accepts one on each rank, only in a job that got a second Ctrl-C,
 and only without a frame of blockfed, as in PyTorch's exit handlers.
-With seed 9311 it reported the documented error of a rank that waits in `submit` for one that has ended alone. It now accepts that message there, as it does Gloo's error in a step. After a review, by a model, that holds only if no signal ended the rank, and a signal to one FSDP2 rank no longer excuses lost steps. Seed 9401 passed so, with 72 jobs.
+With seed 9311 it reported the documented error of a rank that waits in `submit` for one that has ended alone. It accepted that message there for a time, which [hid a regression](bug-error-of-a-waiting-rank.md). After a review, by a model, a signal to one FSDP2 rank no longer excuses lost steps. Seed 9401 passed so, with 72 jobs.

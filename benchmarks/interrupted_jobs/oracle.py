@@ -18,8 +18,6 @@ SITE_COUNT, JOB_STEP_COUNT, ROUND_STEP_COUNT = 12, 48, 8
 BLOCKS = ("local", "common", "rare", "held")
 TOLERANCE = 1e-5
 EXPECTED_ERRORS = re.compile("ZeroDivisionError|SIGTERMException|gloo")  # gloo: a rank has exited
-# What a rank that waits in FSDP2's `submit` raises instead of Gloo's error, if the other has ended.
-PEER_EXIT_ERROR = "blockfed.errors.BlockfedError: another rank has left the loop"
 # The header of an ignored KeyboardInterrupt whose traceback has no frame of blockfed. Python prints
 # an empty source line for a function that had not yet started.
 IGNORED_INTERRUPT = re.compile(
@@ -71,8 +69,6 @@ def check_process(job):
         output = job.path.with_suffix(f".output{rank}").read_text()
         if job.ending == "SIGINT" and job.repeat_delays:  # the second may reach any exit handler
             output = IGNORED_INTERRUPT.sub("", output, count=1)
-        if job.has_lost_shard and job.loop == "rounds" and int(rank) not in job.ending_ranks:
-            output = output.replace(PEER_EXIT_ERROR, "", 1)
         for line in re.findall(r"^(?:\[rank.\]: )?[\w.]*(?:Error|Exception)\b.*", output, re.M):
             if not EXPECTED_ERRORS.search(line):
                 yield "unexpected error", f"{job}: {line[:250]}"

@@ -14,6 +14,7 @@ from torch import distributed
 from torch.distributed.device_mesh import init_device_mesh
 from torch.distributed.fsdp import fully_shard
 
+from blockfed.errors import BlockfedError
 from blockfed.torch import join_federation
 from blockfed.torch.loops import private_saver
 from blockfed.torch.loops.session import SiteSession
@@ -349,3 +350,94 @@ def test_timeout_for_a_rank_that_has_not_left(has_failed, is_terminating, late_c
 
     with pytest.raises(RuntimeError, match="rank 1"):
         exit_barrier._validate_wait([first_state, late_state])
+
+
+def leave_beside_waiting_rank(rank, site_directory, loop_name, failed_rank, error_type):
+    """The other rank waits in `submit`, or at the end of the continuous block."""
+
+    def run_job():
+        if loop_name == "continuous":
+            with enter_loop(loop_name, model, site_directory) as finish_step:
+                train_shards(model, finish_step, 3)
+                if rank == failed_rank:
+                    raise error_type
+        else:
+            for training_round in join_federation(model, site_directory, timeout=TIMEOUT):
+                train_shards(model, lambda: None, 3)
+                if rank == failed_rank:
+                    raise error_type
+                training_round.submit(COUNTS)
+
+    model, path = build_sharded_model(), site_directory / "reported"
+    with pytest.raises(error_type if rank == failed_rank else BlockfedError) as error:
+        run_job()
+    if rank == failed_rank:
+        path.touch()
+    else:
+        assert "by peer" in str(error.value)
+        assert path.exists()
+
+
+@pytest.mark.parametrize(
+    ("loop_name", "failed_rank", "error_type"),
+    [("rounds", 0, KeyError), ("continuous", 1, SystemExit), ("continuous", 1, KeyError)],
+)
+def test_waiting_rank_raises_after_the_failed_process_has_ended(
+    federation, tmp_path, loop_name, failed_rank, error_type
+):
+    """`torchrun` ends every rank at the first exit, before another can print its traceback."""
+    directory = federation.enroll_site()
+    arguments = leave_beside_waiting_rank, tmp_path, directory, loop_name, failed_rank, error_type
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    assert count_saved_steps(directory) == [3, 3]
+    if loop_name == "continuous":
+        federation.cluster.close_round(TIMEOUT)
+        assert federation.fetch_values("common", 1) == [1.5]
+
+
+def break_beside_waiting_rank(rank, site_directory):
+    exit_barrier.MIN_WAIT_SECONDS = 3
+    with contextlib.suppress(BlockfedError):
+        for training_round in join_federation(model := build_sharded_model(), site_directory):
+            train_shards(model, lambda: None, 3)
+            if rank == 1:
+                break
+            training_round.submit(COUNTS)
+    distributed.barrier()
+
+
+def test_waiting_rank_raises_if_the_other_process_continues(federation, tmp_path):
+    arguments = break_beside_waiting_rank, tmp_path, federation.enroll_site()
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    assert count_saved_steps(arguments[-1]) == [3, 3]
+
+
+def exit_with_schedule_free_shards(rank, site_directories):
+    model = build_sharded_model()
+    optimizer = pytest.importorskip("schedulefree").SGDScheduleFree(model.parameters(), 1)
+    for is_first_job in (True, False):  # the second load has an optimizer in evaluation mode
+        directory = site_directories[is_first_job]
+        with (
+            contextlib.suppress(KeyError, SystemExit),
+            enter_loop("continuous", model, directory) as finish_step,
+        ):
+            optimizer.train()
+            for _ in range(3):
+                optimizer.zero_grad()
+                model(-rank).backward()
+                optimizer.step()
+                finish_step()
+            raise SystemExit if rank == 0 and not is_first_job else KeyError
+        optimizer.eval()
+
+
+def test_rank_with_an_exception_sends_its_shards_in_the_mode_of_the_load(federation, tmp_path):
+    directories = federation.enroll_site(), federation.enroll_site()
+    arguments = exit_with_schedule_free_shards, tmp_path, directories
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+    federation.commit_updates()
+
+    values = federation.fetch_version().tensors["common"]
+    assert values[0] == values[-1] > 0

@@ -326,7 +326,7 @@ class ContinuousSite:
             return
         self._is_ready, timeout = False, self._compute_exit_timeout()
         self._runner.boundary.record_state()
-        self._ranks.wait_for_shards()
+        self._ranks.wait_for_shards(lambda: self._end_early(SystemExit()))
         # The other half of the timeout remains for the upload that follows the merge.
         self._ranks.wait_on_owner(lambda: self._merger.wait_for_version(timeout and timeout / 2))
         with contextlib.ExitStack() as load_modes:
@@ -373,8 +373,9 @@ class ContinuousSite:
             if self._ranks.is_owner and self._ranks.host_copy:  # before the wait for other ranks
                 runner.progress.save_at_exit()
         has_failed = not (termination.is_requested or is_ambiguous or isinstance(error, SystemExit))
+        is_read = not drop_reason or self._ranks.host_copy  # the owner may have no `drop_reason`
         is_whole, mode_error = runner.gather_after_interruption(
-            BoundaryMatch(is_whole, is_private), None if drop_reason else load_modes, has_failed
+            BoundaryMatch(is_whole, is_private), load_modes if is_read else None, has_failed
         )
         if not (drop_reason or is_whole):
             drop_reason = mode_error or MISMATCH_MESSAGE

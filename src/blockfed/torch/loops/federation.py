@@ -308,7 +308,7 @@ class TrainingRound:
             return self.declared_counts
 
         self._verify_round()
-        ranks.wait_for_shards()
+        ranks.wait_for_shards(self._end_after_interruption)
         try:
             with self._runner.modes.enter_load_modes(ranks):
                 ranks.gather_state()
@@ -357,7 +357,7 @@ class TrainingRound:
     @termination.defer_exit()
     def _end_round(self) -> None:
         runner, ranks = self._runner, self._ranks
-        ranks.wait_for_shards()
+        ranks.wait_for_shards(self._end_after_interruption)
         self._steps.close()
         runner.boundary.discard_state()
         is_unsaved = ranks.run_on_owner(self._has_unsaved_training)

@@ -18,6 +18,7 @@ from collections.abc import Callable, Iterator
 from datetime import timedelta
 from typing import Any, NamedTuple
 
+import torch
 from torch import distributed
 
 from blockfed.torch.parallel.group_pool import (
@@ -127,6 +128,18 @@ class ExitBarrier:
         if self._failure:
             raise RuntimeError(self._failure)
         return self._match
+
+    def wait_for_process_exit(self) -> str:
+        """Wait up to 30 s for the process of a rank that has left, and return Gloo's reason.
+
+        Call it after `wait_for_ranks`. That rank never joins this collective.
+        """
+        try:
+            with record_failure(self._group):
+                distributed.all_reduce(torch.zeros(1, device="cpu"), group=self._group)
+        except (RuntimeError, ValueError) as error:
+            return str(error)
+        return "its process has not ended"
 
     def close(self) -> None:
         atexit.unregister(self.close)

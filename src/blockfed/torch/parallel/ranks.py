@@ -154,12 +154,20 @@ class RankGroup:
                 distributed.all_reduce(count, group=self._control_group)
             termination.share_interrupt(bool(count))
 
-    def wait_for_shards(self) -> None:
-        """Call it where ranks may arrive far apart, before a collective that no signal can end."""
+    def wait_for_shards(self, leave_loop: Callable[[], None]) -> None:
+        """Call it where ranks may arrive far apart, before a collective that no signal can end.
+
+        If one has left instead, `leave_loop` saves the shards with it. This rank raises only after
+        that one has reported its own error, because a launcher ends all ranks at the first exit.
+        """
         if self.host_copy and not self.host_copy.exit_barrier.wait_for_arrivals():
             if termination.is_exit_due:
                 termination.raise_exit()
-            raise BlockfedError("another rank has left the loop")
+            if termination.is_interrupted:
+                raise BlockfedError("another rank has left the loop")
+            leave_loop()
+            reason = self.host_copy.exit_barrier.wait_for_process_exit()
+            raise BlockfedError(f"another rank has left the loop: {reason}")
 
     def gather_state(self) -> None:
         """Update the owner's `module` from any shards, and its record of the blocks' inputs."""
