@@ -35,6 +35,9 @@ Now an activation is constant only if its autograd graph leads to recorded calls
 Taking every varied argument for data was simpler, but would commit zeros that an encoder with dropout selects from a whole batch.
 The graph does not tell a scalar or a padding mask from data, so a placeholder beside one is declared, as in 0.4.0. A single float8 row also raised `NotImplementedError`.
 
+A further independent test, by a model, raised for such data before a reentrant checkpoint inside a non-reentrant one, because the graph ended at the reentrant node.
+It now continues through those of the node's arguments that have a parameter, as for a layer. A leaf is left to the recomputation, since a placeholder may require a gradient.
+
 **What remains.** One row that is not blank may be a real example, so it is declared if one step read it or the count is 1. An input that varies
 beside the placeholder is data if a layer reads it. So is the noise of functional or frozen dropout, in an encoder that also gets a varying argument.
 

@@ -1,35 +1,21 @@
 """Values that a job drops, and real data that raises. See README.md and docs/known-issues.md."""
 
 import contextlib
-import multiprocessing
-from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 import torch
 from safetensors.torch import load_file
 from torch import nn
-from torch.utils.checkpoint import checkpoint
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import (
     AmbiguousTrainingError,
-    join_continuously,
     join_federation,
     write_initial_model,
 )
-from blockfed.torch.declarations.declaration import BlockSelector
-from tests.torch_adapter.models import observe_round
 from tests.torch_adapter.step_model import TIMEOUT
-from tests.torch_adapter.test_ambiguous_exit import COUNTS, Model, cluster  # noqa: F401
 from tests.torch_adapter.test_layer_inputs import ALL_BLOCKS, Site
 
-ENCODER_CONFIG = """
-name = "encoder"
-blocks = [
-    { name = "report", tensors = ["report.*"], modalities = ["report"] },
-    { name = "xray", tensors = ["xray.*"], modalities = ["xray"] },
-]
-"""
 PRIVATE_CONFIG = """
 name = "private"
 blocks = [
@@ -50,25 +36,6 @@ def has_saved_tensor(directory, name, expected):
         for path in directory.glob("*.safetensors")
         for key, value in load_file(path).items()
     )
-
-
-@expect_failure("a file with the ambiguous block would contain the pending update too")
-def test_exit_beside_a_pending_update_saves_an_ambiguous_block(cluster):  # noqa: F811
-    model, directory = Model(), cluster.enroll_site("pending", list(COUNTS))
-    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
-    model.slide.compile(backend="eager")
-    with join_continuously(model, directory, COUNTS, steps_per_round=4, timeout=TIMEOUT) as site:
-        for step in range(8):  # the snapshot after step 4 has only the report encoder
-            optimizer.zero_grad()
-            reports, slides = torch.randn(8, 8), torch.zeros(8, 8)
-            outputs = model.report(reports) if step < 4 else model(reports, slides)
-            outputs.square().mean().backward()
-            optimizer.step()
-            site.finish_step()
-
-    if not has_saved_tensor(directory, "report.bias", model.report.bias):
-        pytest.fail("the exit did not save the steps of report_encoder")
-    assert has_saved_tensor(directory, "slide.bias", model.slide.bias)
 
 
 @expect_failure("only a reused module's parameters are recognized")
@@ -96,19 +63,6 @@ def test_private_buffer_edit_between_two_jobs_is_preserved(tmp_path):
     assert is_kept or has_saved_tensor(directory, "1.running_mean", expected)
 
 
-class PositionEncoder(nn.Module):
-    def __init__(self):
-        super().__init__()
-        self.position, self.dropout, self.norm = nn.Linear(1, 8), nn.Dropout(0.1), nn.LayerNorm(8)
-        self.attention = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
-        self.output = nn.Linear(8, 8)
-
-    def forward(self, series):
-        features = self.dropout(series + self.position(torch.linspace(0, 1, 5).view(1, 5, 1)))
-        features = checkpoint(self.attention, features, use_reentrant=True)
-        return self.output(self.norm(features)).mean(1)
-
-
 class RecurrentEncoder(nn.Module):
     def __init__(self):
         super().__init__()
@@ -121,36 +75,10 @@ class RecurrentEncoder(nn.Module):
         return state
 
 
-@expect_failure("a reentrant checkpoint's inputs are not followed", AmbiguousTrainingError)
-def test_data_in_nested_checkpoints_is_declared():
-    def train_model(model):
-        optimizer = torch.optim.AdamW(model.parameters(), lr=0.01)
-        for _ in range(10):
-            optimizer.zero_grad()
-            series = torch.randn(8, 5, 8, requires_grad=True)
-            outputs = checkpoint(model.xray, series, use_reentrant=False)
-            outputs = model.report(torch.randn(8, 8)) + outputs
-            (outputs - torch.randn(8, 8)).square().mean().backward()
-            optimizer.step()
-
-    torch.manual_seed(0)
-    model = nn.ModuleDict({"report": nn.Linear(8, 8), "xray": PositionEncoder()})
-    with contextlib.closing(BlockSelector()) as selector:
-        options = {"selector": selector, "example_count": 100}
-        blocks = observe_round(model, train_model, ENCODER_CONFIG, **options)
-
-    assert blocks == {"report", "xray"}
-
-
-def declare_compiled_blocks():
+@expect_failure("a compiled layer's constant input resembles a placeholder", AmbiguousTrainingError)
+def test_compiled_cell_with_a_constant_initial_state_is_declared():
     torch.manual_seed(0)
     site = Site(encoder := RecurrentEncoder())
     encoder.compile(backend="aot_eager")
-    return site.declare_blocks(lambda x, _: encoder(x), torch.randn(10, 8, 5, 8))
-
-
-@expect_failure("a compiled layer's constant input resembles a placeholder", AmbiguousTrainingError)
-def test_compiled_cell_with_a_constant_initial_state_is_declared():
-    """In a new process, because an earlier test's unclosed selector can fail the compilation."""
-    with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        assert executor.submit(declare_compiled_blocks).result() == ALL_BLOCKS
+    with contextlib.closing(site.selector):
+        assert site.declare_blocks(lambda x, _: encoder(x), torch.randn(10, 8, 5, 8)) == ALL_BLOCKS

@@ -1,5 +1,6 @@
 """`AmbiguousTrainingError` at the end of a continuous job loses no block's steps."""
 
+import copy
 import sys
 
 import pytest
@@ -7,6 +8,7 @@ import torch
 from safetensors.torch import load_file
 from torch import nn
 
+from blockfed import Client
 from blockfed.testing import LocalCluster
 from blockfed.torch import AmbiguousTrainingError, join_continuously, write_initial_model
 from tests.support import wait_until
@@ -91,3 +93,81 @@ def test_fusion_block_omits_no_encoder_of_its_other_modality(cluster):
     assert cluster.operator.get_status().update_counts.get("accepted") == 1
     (update,) = cluster.operator.get_record(cluster.close_round(TIMEOUT)).ledger.updates
     assert list(update.example_counts) == ["report_encoder"]
+
+
+@pytest.mark.parametrize("mode", ["compile", "dropout"])
+def test_exit_sends_no_other_encoder_that_was_not_seen_to_read_data(tmp_path, mode):
+    """The fusion block is ambiguous by the zeros of "xray". No sign shows the row of "slide"."""
+
+    class FusionModel(nn.ModuleDict):
+        def forward(self, report, slide, xray):
+            slide = self.slide_head(nn.functional.dropout(self.slide(slide), 0.2))
+            return self.fusion(self.report(report) + slide + self.xray_head(self.xray(xray).tanh()))
+
+    modalities = ["report", "slide", "xray"]
+    blocks = {x: [x] for x in modalities} | {f"{x}_head": [x] for x in modalities[1:]}
+    config = CONFIG.partition("blocks")[0] + "".join(
+        f'[[blocks]]\nname = "{name}_block"\ntensors = ["{name}.*"]\nmodalities = {keys}\n'
+        for name, keys in (blocks | {"fusion": modalities}).items()
+    )
+    torch.manual_seed(0)
+    model = FusionModel({name: nn.Linear(8, 8) for name in (*blocks, "fusion")})
+    forward = torch.compile(model, backend="eager") if mode == "compile" else model
+    optimizer = torch.optim.AdamW(model.parameters(), 0.01)
+    paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
+    paths[0].write_text(config)
+    write_initial_model(model, paths[1], paths[0])
+    with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as servers:
+        directory, counts = servers.enroll_site("site", modalities), dict.fromkeys(modalities, 100)
+        with (  # noqa: PT012
+            pytest.raises(AmbiguousTrainingError) as error_info,
+            join_continuously(model, directory, counts, timeout=TIMEOUT) as site,
+        ):
+            for _ in range(12):
+                optimizer.zero_grad()
+                inputs = torch.randn(1, 8), torch.arange(8.0)[None] / 8, torch.zeros(1, 8)
+                forward(*inputs).square().mean().backward()
+                optimizer.step()
+                site.finish_step(example_count=1)
+        with Client(directory) as client:
+            update_count = len(client.pending_submissions)
+
+        assert "fusion_block" in error_info.value.blocks
+        assert update_count == (mode == "dropout")
+        if update_count:
+            (update,) = servers.operator.get_record(servers.close_round(TIMEOUT)).ledger.updates
+            assert list(update.example_counts) == ["report_block"]
+    saved = load_file(directory / "unsubmitted.safetensors")
+    assert torch.equal(saved["slide.weight"], model.slide.weight)
+
+
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_ambiguous_blocks_beside_a_pending_update_are_saved(cluster, is_merged):
+    model, directory = Model(), cluster.enroll_site(f"pending_{int(is_merged)}", list(COUNTS))
+    optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+    model.slide.compile(backend="eager")
+    with join_continuously(model, directory, COUNTS, steps_per_round=4, timeout=TIMEOUT) as site:
+        base = copy.deepcopy(model.state_dict())
+        for step_index in range(8):  # the snapshot after step 4 has only the report encoder
+            optimizer.zero_grad()
+            reports, slides = torch.randn(8, 8), torch.zeros(8, 8)
+            outputs = model.report(reports) if step_index < 4 else model(reports, slides)
+            outputs.square().mean().backward()
+            optimizer.step()
+            site.finish_step()
+        expected = copy.deepcopy(model.state_dict())
+        if is_merged:
+            site.wait_for_upload()
+            number = cluster.close_round(TIMEOUT)
+            wait_until(lambda: site.finish_step() or site.base_version == number, TIMEOUT)
+    if not is_merged:
+        cluster.close_round(TIMEOUT)
+        with join_continuously(model, directory, COUNTS, timeout=TIMEOUT):
+            pass  # it sends the steps that the first job has carried
+    (update,) = cluster.operator.get_record(cluster.close_round(TIMEOUT)).ledger.updates
+
+    assert list(update.example_counts) == ["report_encoder"]
+    saved = load_file(directory / "unsubmitted.safetensors")
+    assert torch.equal(saved["slide.bias"], expected["slide.bias"])
+    assert torch.equal(saved["fusion.weight"], expected["fusion.weight"])
+    assert torch.equal(saved["report.weight"], base["report.weight"])  # it would count twice

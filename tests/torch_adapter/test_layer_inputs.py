@@ -228,6 +228,30 @@ def test_data_that_enters_between_layers_is_declared(
         assert site.declare_blocks(lambda x, _: encode(x), batches) == ALL_BLOCKS
 
 
+class PositionEncoder(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.position, self.dropout, self.norm = nn.Linear(1, 8), nn.Dropout(0.1), nn.LayerNorm(8)
+        self.attention = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
+        self.output = nn.Linear(8, 8)
+
+    def forward(self, series):
+        features = self.dropout(series + self.position(torch.linspace(0, 1, 5).view(1, 5, 1)))
+        features = checkpoint(self.attention, features, use_reentrant=True)
+        return self.output(self.norm(features)).mean(1)
+
+
+@pytest.mark.parametrize("row_count", [1, 8])
+def test_nested_checkpoints_are_declared_only_with_data(create_site, row_count):
+    site = create_site(encoder := PositionEncoder())
+
+    def encode(series, _):
+        return checkpoint(encoder, series.requires_grad_(), use_reentrant=False)
+
+    assert site.declare_blocks(encode, torch.randn(3, row_count, 5, 8)) == ALL_BLOCKS
+    assert site.declare_blocks(encode, torch.zeros(3, row_count, 5, 8)) == {"other"}
+
+
 def test_float8_row_is_declared(create_site):
     site = create_site(encoder := Encoder(0))
     encoder.forward = lambda rows: Encoder.forward(encoder, rows.float())

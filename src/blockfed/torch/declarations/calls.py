@@ -34,22 +34,21 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
     """Report calls with gradients enabled, until the result is called or `observer` is freed."""
     from torch._dynamo.comptime import comptime  # a slow import
 
-    reference = weakref.ref(observer)
-
     def report_graph(context: Any) -> None:
         """The compiler runs this while it traces, and the compiled code omits it."""
-        if (target := reference()) is not None:
+        if state := finalizer.peek():
             with contextlib.suppress(Exception):  # must not fail the compilation
-                target.record_graph(context.graph())
+                state[0].record_graph(context.graph())
 
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def report_eager_call(module: nn.Module, *arguments: Any) -> None:
-        if (target := reference()) is None or not torch.is_grad_enabled():
-            return
-        if len(arguments) == 1:
-            target.start_call(module)
-        elif len(arguments) == 3:  # a call that overlaps a hook's removal omits `kwargs`
-            target.finish_call(module, *arguments)
+        if (state := finalizer.peek()) is None:
+            _remove_hooks(*handles)
+        elif torch.is_grad_enabled():
+            if len(arguments) == 1:
+                state[0].start_call(module)
+            elif len(arguments) == 3:  # a call that overlaps a hook's removal omits `kwargs`
+                state[0].finish_call(module, *arguments)
 
     def report_call(*arguments: Any) -> None:
         if torch.compiler.is_compiling():
@@ -58,12 +57,11 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
             report_eager_call(*arguments)
 
     warnings.filterwarnings("ignore", COMPILE_WARNING)
-    return weakref.finalize(
-        observer,
-        _remove_hooks,
-        register_module_forward_pre_hook(report_call),
-        register_module_forward_hook(report_call, with_kwargs=True),
-    )
+    handles: list[RemovableHandle] = []
+    finalizer = weakref.finalize(observer, lambda: _remove_hooks(*handles))
+    handles.append(register_module_forward_pre_hook(report_call))
+    handles.append(register_module_forward_hook(report_call, with_kwargs=True))
+    return finalizer
 
 
 def replay_call(module: nn.Module, args: Any, kwargs: Any) -> None:
@@ -79,6 +77,16 @@ def replay_call(module: nn.Module, args: Any, kwargs: Any) -> None:
 
 
 def _remove_hooks(*handles: RemovableHandle) -> None:
-    for handle in handles:
-        handle.remove()
-        _global_forward_hooks_with_kwargs.pop(handle.id, None)  # `remove` leaves this entry
+    """Leave them to their next eager call during a compilation, which reads them for its guards.
+
+    The garbage collector can end a loop at any time, in any thread.
+    """
+    lock = torch._dynamo.convert_frame.compile_lock
+    if lock._is_owned() or not lock.acquire(blocking=False):  # type: ignore[attr-defined]
+        return
+    try:
+        for handle in handles:
+            handle.remove()
+            _global_forward_hooks_with_kwargs.pop(handle.id, None)  # `remove` leaves this entry
+    finally:
+        lock.release()

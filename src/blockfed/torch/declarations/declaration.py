@@ -166,6 +166,25 @@ class BlockSelector:
         self._decaying_blocks = decaying_blocks
         return BlockSelection(counts, tuple(buffer_only_blocks))
 
+    def list_suspect_blocks(
+        self, binding: ModelBinding, ambiguous_blocks: Collection[str]
+    ) -> set[str]:
+        """Add the blocks that share a label, or a modality that was not seen to read data."""
+        configs, tensors = binding.schema.blocks, binding.block_tensors
+        keys = {x.name: {x.name, *x.modalities, *x.labels} for x in configs}
+        suspect_keys = {key for block in ambiguous_blocks for key in keys[block]}
+        for modality in {name for x in configs for name in x.modalities} - set(ambiguous_blocks):
+            blocks = {x.name for x in configs if x.modalities == (modality,)}
+            trainable = [
+                block
+                for block in blocks & tensors.keys()
+                if any(tensor.requires_grad for tensor in tensors[block].values())
+            ]
+            has_data = self._input_log.layer_inputs.has_only_varied_inputs(trainable)
+            if has_data and blocks.isdisjoint(ambiguous_blocks):
+                suspect_keys.discard(modality)
+        return {block for block in keys if keys[block] & suspect_keys}
+
 
 def _is_eligible(binding: ModelBinding, block: str, block_counts: Mapping[str, int]) -> bool:
     if block_counts[block] == 0:

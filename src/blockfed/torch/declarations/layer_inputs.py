@@ -5,7 +5,7 @@ evidence of data. An input that entered outside the recorded layers is unknown, 
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from enum import IntFlag, auto
 from itertools import chain
 from typing import Any, NamedTuple
@@ -18,6 +18,8 @@ from torch.nn.utils.parametrize import is_parametrized
 
 from blockfed.torch.declarations.arguments import is_readable, is_uniform
 from blockfed.torch.declarations.observed_graph import (
+    find_origins,
+    has_origin,
     has_unobserved_input,
     list_nodes,
     mark_observed,
@@ -91,6 +93,11 @@ class LayerInputs:
             and all(x <= max_reading for block in blocks for x in self._constants[block].values())
         )
 
+    def has_only_varied_inputs(self, blocks: Collection[str]) -> bool:
+        """Return whether one of `blocks` read data, and each other read data or activations."""
+        others = set(blocks) - self.varied_blocks
+        return len(others) < len(blocks) and all(self._sources[block] for block in others)
+
     def is_in_constant_call(self, block: str, path: str) -> bool:
         """Return whether a module that contains the one at `path` had only constant arguments."""
         parents = (x.removesuffix(CALL_SUFFIX) for x in self._constants[block] if CALL_SUFFIX in x)
@@ -112,7 +119,7 @@ class LayerInputs:
             if isinstance(layer, nn.RNNBase):  # its integers are a packed batch's sizes and order
                 inputs = [x for x in inputs if not torch.is_tensor(x) or x.is_floating_point()]
             self._add_call_readings(self._read_arguments(block, path, layer, inputs))
-            mark_observed(outputs, list_nodes(x for x in inputs if _has_origin(x)))
+            mark_observed(outputs, list_nodes(x for x in inputs if has_origin(x)))
 
     def record_outermost_call(
         self, block: str, path: str, module: nn.Module, inputs: Sequence[Any], outputs: list[Any]
@@ -130,7 +137,7 @@ class LayerInputs:
             or (Reading.VARIED in arguments and signs == Reading.VARIED_ACTIVATION)
             or (Reading.VARIED_ACTIVATION in arguments and not self._has_noise)
             or (Reading.VARIED in arguments and has_unobserved_input(outputs))
-            or (arguments & ACTIVATION and has_unobserved_input(filter(_has_origin, inputs)))
+            or (arguments & ACTIVATION and has_unobserved_input(filter(has_origin, inputs)))
         ):
             self.varied_blocks.add(block)
             return
@@ -138,7 +145,7 @@ class LayerInputs:
         self._has_noise |= has_varied_output
         if arguments & ACTIVATION and path not in self._traced_paths:
             self._traced_paths.add(path)
-            parameters = filter(torch.is_tensor, chain(*map(_find_origins, inputs)))
+            parameters = filter(torch.is_tensor, chain(*map(find_origins, inputs)))
             self._sources[block] |= {self._owners.get(id(x)) for x in parameters} - {block}
 
     def summarize(self) -> LayerSummary:
@@ -196,7 +203,7 @@ class LayerInputs:
         digest: object = value
         reading = Reading(0)
         if is_readable(value):
-            if (origin := next(_find_origins(value), None)) is not None:
+            if (origin := next(find_origins(value), None)) is not None:
                 if is_uniform(value):
                     return reading
                 is_varied = torch.is_tensor(origin) and _has_varied_rows(value)
@@ -240,26 +247,3 @@ def _collapse_axes(value: Tensor) -> Tensor:
         if value.shape[axis] > 1 and torch.equal(value, first_slice.expand_as(value)):
             value = first_slice
     return value
-
-
-def _has_origin(value: Any) -> bool:
-    return next(_find_origins(value), None) is not None
-
-
-def _find_origins(value: Any) -> Iterator[object]:
-    """Yield the parameters in the autograd graph of `value`, the nearest first.
-
-    A reentrant checkpoint hides its parameters, so its node is yielded instead.
-    """
-    if isinstance(value, nn.Parameter) and value.requires_grad:
-        yield value
-    nodes = [node] if (node := getattr(value, "grad_fn", None)) else []
-    seen_nodes = set(nodes)
-    for node in nodes:
-        if isinstance(variable := getattr(node, "variable", None), nn.Parameter):
-            yield variable
-        elif hasattr(node, "run_function"):
-            yield node
-        new_nodes = {x for x, _ in node.next_functions if x is not None} - seen_nodes
-        seen_nodes |= new_nodes
-        nodes += new_nodes

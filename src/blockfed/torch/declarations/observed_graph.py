@@ -4,7 +4,7 @@ A recorded call's output node lists the nodes of its arguments. Any other operat
 tensor from outside the graph, such as an addend or an index, has an unobserved input.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from functools import cache
 from typing import Any
 
@@ -33,9 +33,9 @@ def has_unobserved_input(values: Iterable[Any]) -> bool:
     nodes = list_nodes(values)
     seen_nodes = set(nodes)
     for node in nodes:
-        if hasattr(node, "run_function"):
-            continue  # a reentrant checkpoint runs without gradients, so its layers read no graph
-        if (input_nodes := node.metadata.get(METADATA_KEY)) is None:
+        if _is_reentrant_checkpoint(node):  # its recomputation reads the other arguments
+            input_nodes = [x for x, _ in node.next_functions if x and has_origin(x)]
+        elif (input_nodes := node.metadata.get(METADATA_KEY)) is None:
             input_nodes = [x for x, _ in node.next_functions]
             is_data_leaf = hasattr(node, "variable") and not isinstance(node.variable, nn.Parameter)
             if is_data_leaf or None in input_nodes or _has_saved_index(node.__class__):
@@ -44,6 +44,34 @@ def has_unobserved_input(values: Iterable[Any]) -> bool:
         seen_nodes |= new_nodes
         nodes += new_nodes
     return False
+
+
+def has_origin(value: Any) -> bool:
+    return next(find_origins(value), None) is not None
+
+
+def find_origins(value: Any) -> Iterator[object]:
+    """Yield the parameters in the autograd graph of a tensor or node, the nearest first.
+
+    A reentrant checkpoint hides its parameters, so its node is yielded instead.
+    """
+    if isinstance(value, nn.Parameter) and value.requires_grad:
+        yield value
+    root = value if hasattr(value, "next_functions") else getattr(value, "grad_fn", None)
+    nodes = [root] if root else []
+    seen_nodes = set(nodes)
+    for node in nodes:
+        if isinstance(variable := getattr(node, "variable", None), nn.Parameter):
+            yield variable
+        elif _is_reentrant_checkpoint(node):
+            yield node
+        new_nodes = {x for x, _ in node.next_functions if x is not None} - seen_nodes
+        seen_nodes |= new_nodes
+        nodes += new_nodes
+
+
+def _is_reentrant_checkpoint(node: Any) -> bool:
+    return hasattr(node, "run_function")
 
 
 @cache

@@ -93,17 +93,13 @@ class SnapshotProgress(SiteProgress):
     def save_ambiguous_blocks(self, blocks: Collection[str]) -> set[str]:
         """Write `blocks` to `unsubmitted.safetensors`, and return what an update must omit.
 
-        That includes each new block that the count 0 for one of their modalities would omit. A
-        block adds only its name if another of `blocks` has a proper subset of its modalities.
+        That includes each new block that the count 0 for one of their modalities would omit,
+        unless that modality was seen to read data.
         """
-        binding = self.session.binding
-        keys = {x.name: {x.name, *x.modalities, *x.labels} for x in binding.schema.blocks}
-        modalities = {x.name: set(x.modalities) for x in binding.schema.blocks if x.name in blocks}
-        ambiguous_keys = set(blocks)
-        for block in blocks:
-            if not any(other and other < modalities[block] for other in modalities.values()):
-                ambiguous_keys |= keys[block]
-        omitted_blocks = {x for x in keys if keys[x] & ambiguous_keys} - self.record.blocks
+        binding, record = self.session.binding, self.record
+        omitted_blocks = self.session.selector.list_suspect_blocks(binding, blocks) - record.blocks
+        if record.base == self.base.id:  # a resumed update's blocks continue from an older base
+            omitted_blocks.update(blocks)
         with log_save_errors("the ambiguous blocks were not saved"):
             other_blocks = binding.shared_blocks - omitted_blocks
             save_unsubmitted_training(self, binding, other_blocks, self.step_count)
@@ -260,7 +256,7 @@ class SnapshotProgress(SiteProgress):
         self.base, self.step_count = replace(self.base, tensors={}), 0
 
     def _find_trained_blocks(self) -> set[str]:
-        """Return the blocks whose parameters have trained since the snapshot."""
+        """Return the blocks that have trained since the snapshot, and save the ambiguous ones."""
         session = self.session
         example_counts = self.limiter.example_counts or self._example_counts  # of the last step
         counts = session.compute_block_counts(example_counts) | self._snapshot_counts
@@ -274,7 +270,10 @@ class SnapshotProgress(SiteProgress):
             for name, values in self._snapshot.tensors.items()
             if not self._snapshot.is_frozen(name, session.binding.tensors[name])
         }
-        return session.select_trained_blocks(references.__getitem__, counts, explicit_blocks)[0]
+        blocks, ambiguous_blocks = session.select_trained_blocks(
+            references.__getitem__, counts, explicit_blocks
+        )
+        return blocks - self.save_ambiguous_blocks(ambiguous_blocks) if ambiguous_blocks else blocks
 
     def _merge_into_snapshot(self) -> None:
         """Overwrite the snapshot, not the module, in which a tied tensor would merge twice."""

@@ -4,6 +4,7 @@ import contextlib
 import logging
 import uuid
 from collections.abc import Collection, Iterator, Mapping
+from dataclasses import replace
 from pathlib import Path
 
 from torch import Tensor
@@ -20,7 +21,8 @@ from blockfed.torch.loops.session import log_save_errors
 from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.module.binding import ModelBinding, ModelMismatchError
 from blockfed.torch.module.last_binding import rebind_shared_tensors
-from blockfed.torch.tensors.arrays import convert_to_array
+from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor
+from blockfed.torch.tensors.quantized import UnchangedArrays
 
 UNSUBMITTED_FILE_NAME = "unsubmitted.safetensors"
 STEP_COUNT_KEY = "blockfed.step_count"
@@ -49,8 +51,12 @@ def save_unsubmitted_training(
 
     `omitted_blocks` get the values of `base`, because a later update offers their training.
     """
-    base = progress.base
-    replacements = {name: progress.read_base(name) for name in binding.get_tensors(omitted_blocks)}
+    base, schema = progress.base, binding.schema
+    if not base.tensors:  # after a snapshot, only its file has them
+        base = replace(base, tensors=UnchangedArrays(schema, base, schema.tensors))  # type: ignore[arg-type]
+    replacements = {
+        x: convert_to_tensor(base.tensors[x]) for x in binding.get_tensors(omitted_blocks)
+    }
     if not (changed_blocks := find_changed_blocks(binding, base, replacements)):
         return
     path = progress.session.client.directory / UNSUBMITTED_FILE_NAME
