@@ -1,18 +1,19 @@
 """Training that is sent although it had no data, too little, or has counted. See README.md."""
 
-import contextlib
 import shutil
+from types import SimpleNamespace
 
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import DataLoader
 
-from blockfed import Client, PolicyError
+from blockfed import Client
 from blockfed.torch import join_continuously
-from blockfed.torch.loops.callback import ContinuousCallback
+from blockfed.torch.loops.examples import ExampleCounter
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
-from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step, train_steps
+from tests.torch_adapter.models import make_version
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_steps
+from tests.torch_adapter.test_known_counts import LABEL_CONFIG
 from tests.torch_adapter.test_layer_inputs import (
     ALL_BLOCKS,
     PLACEHOLDERS,
@@ -83,33 +84,11 @@ def test_restored_progress_does_not_count_again_after_an_update(federation, tmp_
     assert read_next_job(backup_directory)[0] == [1, 0.5, 0]
 
 
-@expect_failure("a trainer's callback does not see which rows have a modality")
-def test_block_of_one_example_in_a_sorted_data_set_is_not_sent(federation):  # noqa: F811
-    (directory := federation.enroll_site()).joinpath("policy.toml").write_text(
-        "min_example_count = 20"
-    )
-    callback = ContinuousCallback(directory, {"rare": 300, "common": 3000})
-    callback.start_training(model := StepModel(), DataLoader(range(3000)))
-    train_step(model, 0)
-    callback.batch_counter.add_batch(2701)  # only the last 300 rows have the modality "rare"
-    callback.finish_step()
-    callback.end_training()
+@expect_failure("a loop does not see which rows have a label")
+def test_head_has_no_example_of_an_uncounted_label_in_a_sorted_data_set():
+    schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, LABEL_CONFIG)
+    counter = ExampleCounter(SimpleNamespace(schema=schema))
+    counter.example_counts = {"xray": 3000, "relapse": 300}
+    counter.count_step({"xray": 2700})  # only the last 300 rows have the label
 
-    with Client(directory) as client:
-        assert not client.pending_submissions
-
-
-@expect_failure("a stored declaration does not show that its counts are estimates")
-def test_stored_estimate_is_withdrawn_by_a_new_minimum(federation):  # noqa: F811
-    callback = ContinuousCallback(
-        directory := federation.enroll_site(), {"rare": 300, "common": 300}
-    )
-    callback.start_training(model := StepModel(), DataLoader(range(3000)))
-    train_step(model, 0)
-    callback.batch_counter.add_batch(1000)
-    callback.finish_step()
-    callback.end_training()
-
-    (directory / "policy.toml").write_text("min_example_count = 20")
-    with Client(directory) as client, contextlib.suppress(PolicyError):
-        assert not [x.wait_until_accepted(TIMEOUT) for x in client.pending_submissions]
+    assert counter.compute_known_counts(["head"]) == {"head": 0}

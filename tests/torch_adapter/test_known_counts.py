@@ -1,11 +1,19 @@
 """With `min_example_count`, a block is sent only if its own examples are known to reach it."""
 
+import contextlib
 import copy
 from types import SimpleNamespace
 
 import pytest
 import torch
-from torch.utils.data import DataLoader, SubsetRandomSampler
+from torch.utils.data import (
+    DataLoader,
+    DistributedSampler,
+    RandomSampler,
+    SequentialSampler,
+    SubsetRandomSampler,
+    WeightedRandomSampler,
+)
 
 from blockfed import Client, PolicyError
 from blockfed.errors import ConfigurationError
@@ -62,21 +70,54 @@ def test_round_loop_sends_no_block_with_the_step_count_zero(directory):
     ("counts", "row_count", "is_sent"),
     [
         (COUNTS, 8, False),
-        (COUNTS, 390, False),  # the estimate is 39 images
-        (COUNTS, 400, True),
+        (COUNTS, 610, False),  # the estimate is 61 images
+        (COUNTS, 620, True),
         ({"report": 3000, "xray": 2990}, 31, True),  # at least 20 rows have an image
         ({"report": 3000, "xray": 3000}, 20, True),
     ],
 )
-def test_uncertain_estimate_counts_by_half(cluster, directory, counts, row_count, is_sent):
+def test_uncertain_estimate_counts_by_its_lower_bound(
+    cluster, directory, counts, row_count, is_sent
+):
     callback = ContinuousCallback(directory, counts, timeout=60)
-    callback.start_training(model := MultimodalModel(), DataLoader(range(3000)))
+    loader = DataLoader(range(3000), shuffle=counts == COUNTS)
+    callback.start_training(model := MultimodalModel(), loader)
     train_model(model)
     callback.batch_counter.add_batch(row_count)
     callback.finish_step()
     callback.end_training()
 
     assert commit_sent_update(cluster) == is_sent
+
+
+@pytest.mark.parametrize(
+    "sampler",
+    [
+        SequentialSampler(range(3000)),
+        DistributedSampler(range(3000), 2, 0, shuffle=False),
+        WeightedRandomSampler([1] * 2700 + [1e-3] * 300, 3000),
+    ],
+    ids=["sequential", "distributed", "weighted"],
+)
+def test_estimate_for_unshuffled_rows_raises_before_training(directory, sampler):
+    loader = DataLoader(range(3000), sampler=sampler)
+    with pytest.raises(ConfigurationError, match=r"only some rows have .?xray.*shuffle=True"):
+        ContinuousCallback(directory, COUNTS, timeout=60).start_training(MultimodalModel(), loader)
+
+
+@pytest.mark.parametrize(
+    ("sampler", "expected_count"),
+    [
+        (SequentialSampler(range(3000)), 0),
+        (RandomSampler(range(3000)), 183),
+        (DistributedSampler(range(3000), 2, 0), 183),
+    ],
+    ids=["sequential", "random", "distributed"],
+)
+def test_only_shuffled_rows_count_beyond_the_certain_part(sampler, expected_count):
+    shares = BatchCounter(DataLoader(range(3000), sampler=sampler)).compute_shares(COUNTS)
+
+    assert shares.discount_estimate("xray", 270) == expected_count
 
 
 def test_sampler_without_a_share_raises_before_training(directory):
@@ -143,7 +184,7 @@ def test_head_has_the_count_of_its_label():
     ("example_counts", "expected_count"),
     [
         ({"xray": 300, "relapse": 300}, 64),
-        ({"xray": 300, "relapse": 150}, 16),
+        ({"xray": 300, "relapse": 150}, 2),
         ({"xray": 300, "head": 300}, 64),
         ({"xray": 300}, 0),
     ],
@@ -166,4 +207,20 @@ def test_stored_update_with_the_trained_count_zero_is_withdrawn(enroll_site):
 
     (directory / "policy.toml").write_text("min_example_count = 20")
     with Client(directory) as client, pytest.raises(PolicyError, match="known to have 0 examples"):
+        client.pending_submissions[0].wait_until_accepted(60)
+
+
+@pytest.mark.parametrize(("first_minimum", "is_sent"), [(1, False), (19, False), (20, True)])
+def test_stored_update_is_withdrawn_by_a_higher_minimum(enroll_site, first_minimum, is_sent):
+    """Its metric is that of one step, whose count the stored declaration lacks."""
+    path = (directory := enroll_site()) / "policy.toml"
+    path.write_text(f"min_example_count = {first_minimum}")
+    with join_continuously(model := MultimodalModel(), directory, COUNTS, timeout=60) as site:
+        for _ in range(3):
+            train_model(model)
+            site.finish_step({"loss": 0.5}, example_count=19)
+
+    path.write_text("min_example_count = 20")
+    expectation = pytest.raises(PolicyError, match=f"only for min_example_count={first_minimum}")
+    with Client(directory) as client, contextlib.nullcontext() if is_sent else expectation:
         client.pending_submissions[0].wait_until_accepted(60)

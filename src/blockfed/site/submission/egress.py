@@ -21,7 +21,7 @@ from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
 from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record
-from blockfed.site.privacy.policy import PolicyError, PolicyFile
+from blockfed.site.privacy.policy import PolicyError, PolicyFile, TooFewExamplesError
 from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
 from blockfed.site.updates.counts import select_trained_counts
 
@@ -57,6 +57,15 @@ class EgressGuard:
         policy_file.check_declaration(record.declaration)
         if policy_file.policy.min_example_count > 1:
             self._check_trained_counts(policy_file, record.declaration)
+        # Trained counts may be estimates, and are neither those of a label nor those of a metric.
+        if record.min_example_count and (
+            record.min_example_count < policy_file.policy.min_example_count
+        ):
+            policy_file.refuse_egress(
+                f"its examples were verified only for min_example_count={record.min_example_count}",
+                "Submit it again, or lower min_example_count",
+                TooFewExamplesError,
+            )
         policy_file.check_lookup_tables(record.changed_tables)
         if not is_charged:
             self._check_epsilon(policy_file, record.declaration, is_resend)

@@ -107,6 +107,7 @@ class UpdateBuilder:
                 profile.frozen_blocks if sent_blocks else (),
                 changed_tables,
                 self._script_digest,
+                self._policy_file.policy.min_example_count,
             )
 
         if masking is None:

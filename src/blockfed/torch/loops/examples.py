@@ -4,6 +4,7 @@ They never change an update's weight, which is the count that the site declared.
 """
 
 import logging
+import math
 import sys
 from collections.abc import Collection, Mapping
 from typing import Any, NamedTuple
@@ -22,9 +23,8 @@ from blockfed.torch.module.binding import ModelBinding
 StepExamples = int | Mapping[str, int] | None
 Counts = dict[str, int]  # by the keys of `example_counts`
 
-ESTIMATE_DIVISOR = (
-    2  # shuffled rows with the estimate 40 have under 20 examples in 1 of 5,000 cases
-)
+MAX_OVERESTIMATE_PROBABILITY = 1e-6  # that shuffled rows have fewer examples than they count for
+SHUFFLING_SAMPLER_NAMES = {"RandomSampler", "SeedableRandomSampler", "SubsetRandomSampler"}
 UNIFORM_SAMPLER_NAMES = {
     "SequentialSampler",
     "RandomSampler",
@@ -50,15 +50,21 @@ class RowShares(NamedTuple):
 
     row_count: int
     counts: Mapping[str, int]
+    is_shuffled: bool = False
+
+    def count_missing_rows(self, key: str) -> int:
+        """Return the rows that lack `key`, or 0 if none has it. Each row has the only key."""
+        count = self.counts.get(key, 0)
+        return self.row_count - count if count and len(self.counts) > 1 else 0
 
     def discount_estimate(self, key: str, estimate: int) -> int:
-        """Return the certain part of `estimate`, or a part that shuffled rows rarely fall below."""
-        count = self.counts.get(key, 0)
-        if not count or len(self.counts) == 1:  # each row has the only key
+        """Return the certain part of `estimate`, or for shuffled rows its Chernoff lower bound."""
+        if not (missing_count := self.count_missing_rows(key)):
             return estimate
-        drawn_row_count = estimate * self.row_count // count
-        certain_count = min(estimate, drawn_row_count - (self.row_count - count))
-        return max(certain_count, estimate // ESTIMATE_DIVISOR)
+        drawn_row_count = estimate * self.row_count // self.counts[key]
+        margin = math.sqrt(-2 * math.log(MAX_OVERESTIMATE_PROBABILITY) * estimate)
+        probable_count = int(estimate - margin) if self.is_shuffled else 0
+        return max(0, probable_count, min(estimate, drawn_row_count - missing_count))
 
 
 class ExampleCounter:
@@ -133,7 +139,7 @@ class ExampleCounter:
         if not (row_count := sizes.get(key)):
             return 0
         count = min(row_count, sizes.get(label, sizes.get(block, 0)))
-        shares = RowShares(row_count, {key: row_count, label: count})
+        shares = RowShares(row_count, {key: row_count, label: count}, is_shuffled=True)
         return shares.discount_estimate(label, counts[key] * count // row_count)
 
     def compute_trained_counts(
@@ -196,6 +202,7 @@ class BatchCounter:
         self._epoch_size = get_length(sampler) * getattr(sampler, "num_replicas", rank_count)
         self._max_padding_count = getattr(sampler, "num_replicas", 1) - 1  # for equal shards
         self._is_uniform = sampler is None or type(sampler).__name__ in UNIFORM_SAMPLER_NAMES
+        self._is_shuffled = _is_shuffling(sampler)
         self._row_count = self._reported_row_count = 0
         self._max_row_count = sys.maxsize
         self._has_warned = False
@@ -212,7 +219,7 @@ class BatchCounter:
     def finish_step(self, example_counts: Mapping[str, int]) -> StepExamples:
         start, stop = self._reported_row_count, self._row_count
         self._reported_row_count = stop
-        size, drawn_counts = self.compute_shares(example_counts)
+        size, drawn_counts, _ = self.compute_shares(example_counts)
         counts = {key: stop * n // size - start * n // size for key, n in drawn_counts.items()}
         return counts if stop else None
 
@@ -220,9 +227,10 @@ class BatchCounter:
         largest_count = max(counts.values(), default=0)
         size = max(1, self._data_set_size, largest_count)
         if self._is_uniform or not self._epoch_size:
-            return RowShares(size, counts)
+            return RowShares(size, counts, self._is_shuffled)
         if largest_count and 0 <= self._epoch_size - largest_count <= self._max_padding_count:
-            return RowShares(largest_count, counts)  # the counts describe the sampler's rows
+            # The counts describe the sampler's rows.
+            return RowShares(largest_count, counts, self._is_shuffled)
         if (
             self._row_count
             and not self._has_warned
@@ -232,13 +240,13 @@ class BatchCounter:
             logger.warning(
                 "the sampler draws %d of %d rows in an unknown way, so the examples of each "
                 "modality are estimated for the example threshold and max_local_epochs; use a "
-                "data set of only those rows, or pass count_examples to Lightning's callback",
+                "data set of only those rows, or pass count_examples to the callback",
                 self._epoch_size,
                 size,
             )
         omitted_count = max(0, size - self._epoch_size)
         drawn_counts = {key: max(0, count - omitted_count) for key, count in counts.items()}
-        return RowShares(size - omitted_count, drawn_counts)
+        return RowShares(size - omitted_count, drawn_counts, self._is_shuffled)
 
 
 def find_sampler(data_loader: object) -> object:
@@ -255,6 +263,14 @@ def get_length(values: Any) -> int:
         return len(values)
     except (TypeError, NotImplementedError):
         return 0
+
+
+def _is_shuffling(sampler: Any) -> bool:
+    """Return whether `sampler` is known to draw its rows in a uniformly random order."""
+    name = type(sampler).__name__
+    if name == "DistributedSamplerWrapper":  # Lightning's, which permutes what a sampler drew
+        return _is_shuffling(getattr(sampler.dataset, "_sampler", None))
+    return name in SHUFFLING_SAMPLER_NAMES or (name == "DistributedSampler" and sampler.shuffle)
 
 
 def _add_counts(first: Counts, second: Counts) -> Counts:
