@@ -102,12 +102,43 @@ def test_further_missing_values_permit_no_moved_edge(report_values):
     assert report_values([*VALUES, *[None] * 11], [60]).cells["(missing)"] == 11
 
 
-@pytest.mark.xfail(strict=True, reason="a category and a number have different hashes")
-def test_column_as_a_category_and_as_a_number_reveals_no_cell(report_values):
-    values = [1] * 50 + [2] * 40 + [3] * 30 + [4]
-    first, second = report_values([*map(str, values)]), report_values(values, [3])
+STAGES = [1] * 50 + [2] * 40 + [3] * 30 + [4] * 20
+AGES = [*range(20, 80)] * 15 + [*range(80, 105)]
 
-    assert second is None or second.cells.get("3..") != first.cells["3"] + 1
+
+@pytest.mark.parametrize("order", [1, -1], ids=["category_first", "number_first"])
+@pytest.mark.parametrize("label_format", ["{}", "{},0"])
+@pytest.mark.parametrize(
+    ("categories", "numbers", "edges", "is_sent"),
+    [
+        ([*STAGES, 5], [*STAGES, 5], [4], False),
+        (STAGES, [*STAGES, 4], None, False),
+        (STAGES, [*STAGES, None], [4], False),
+        (STAGES, STAGES, [4], True),
+        ([*STAGES, 5], [*STAGES, 5], None, True),  # it has no moments
+        (VALUES, VALUES, [60], True),  # every category is suppressed
+        (STAGES, STAGES + [4] * 11, [4], True),
+    ],
+)
+def test_column_as_a_category_and_as_a_number_reveals_no_cell(
+    report_values, order, label_format, categories, numbers, edges, is_sent
+):
+    first, second = [([*map(label_format.format, categories)],), (numbers, edges)][::order]
+
+    assert report_values(*first) is not None
+    assert (report_values(*second) is not None) == is_sent
+
+
+def test_number_after_suppressed_categories_has_rounded_moments(report_values):
+    assert report_values([*map(str, AGES)]).suppressed_count
+
+    assert report_values(AGES).moments.mean == round(np.mean(AGES)) != np.mean(AGES)
+
+
+def test_exact_moments_permit_no_suppressed_categories(report_values):
+    assert report_values(AGES).moments.mean == np.mean(AGES)
+
+    assert report_values([*map(str, AGES)]) is None
 
 
 def write_legacy_history(directory, values, missing_count=0):
@@ -225,9 +256,34 @@ def test_renamed_feature_reveals_no_single_value(report_values, tmp_path, caplog
     assert report_renamed([*VALUES[11:], *range(200, 211)])["y"] != summary
 
 
+@pytest.mark.parametrize(
+    ("reports", "expected_names"),
+    [
+        pytest.param([{"a": 15}, {"b": 16}], "", id="renamed"),
+        pytest.param([{"a": 15}, {"a": 16, "b": 16}], "a", id="copied"),
+        pytest.param([{"a": 15, "c": 15}, {"b": 16, "d": 15}], "d", id="beside_equal_counts"),
+        pytest.param([{"a": 15}, {"b": 15}, {"a": 16}], "", id="renamed_twice"),
+        pytest.param([{"a": 15}, {"b": 26}], "b", id="enough_changes"),
+        pytest.param([{"a": 15, "c": 17}, {"b": 15, "d": 17}], "bd", id="only_renamed"),
+        pytest.param([{"a": 15}, {"a": 15, "b": 17}], "ab", id="added"),
+        pytest.param([{"a": 15}, {"b": 17}, {"a": 15, "b": 17}], "ab", id="remedy"),
+        pytest.param([{"a": 15}, {"b": 15}, {"b": 15, "c": 17}], "bc", id="added_after_renaming"),
+        pytest.param([{"a": 8}, {"b": 15}], "b", id="after_a_suppressed_flag"),
+    ],
+)
+def test_flag_under_a_new_name_reveals_no_single_value(tmp_path, reports, expected_names):
+    for counts in reports:
+        features = {name: np.arange(100) < count for name, count in counts.items()}
+        prepared = prepare_report(tmp_path, {"xray": 100}, features, None)
+        write_record(tmp_path / HISTORY_FILE_NAME, prepared.history)
+
+    assert "".join(prepared.report.features) == expected_names
+
+
+@pytest.mark.parametrize("values", [VALUES, [*range(50, 70)] * 5], ids=["distinct", "score"])
 @pytest.mark.parametrize(("edge", "expected_names"), [(61, ["x"]), (80, ["x", "y"])])
-def test_two_features_of_the_same_values_need_distant_edges(tmp_path, edge, expected_names):
-    features, bins = {"x": VALUES, "y": VALUES}, {"x": [60], "y": [edge]}
+def test_two_features_of_the_same_values_need_distant_edges(tmp_path, values, edge, expected_names):
+    features, bins = {"x": values, "y": values}, {"x": [60], "y": [edge]}
 
     report = prepare_report(tmp_path, {"xray": 100}, features, bins).report
 

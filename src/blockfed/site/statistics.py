@@ -19,7 +19,7 @@ from blockfed.site.privacy.summary_history import (
     HISTORY_FILE_NAME,
     SummaryHistory,
     read_history,
-    release_summary,
+    release_summaries,
 )
 from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.updates.counts import (
@@ -75,12 +75,8 @@ def prepare_report(
         raise StatisticsError(f"bins has the keys {format_names(names)}, which features lacks")
     policy, history = policy_file.policy, read_history(site_directory)
     try:
-        summaries = {}
-        for name, values in features.items():
-            array = convert_values(name, values)
-            summary, history = release_summary(history, name, array, bins.get(name), policy)
-            if summary:
-                summaries[name] = summary
+        arrays = {name: convert_values(name, values) for name, values in features.items()}
+        summaries, history = release_summaries(history, arrays, bins, policy)
         counts = _release_counts(example_counts, policy)
         report = StatisticsReport(example_counts=counts, features=summaries)
     except ValidationError as error:

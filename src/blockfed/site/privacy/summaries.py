@@ -5,7 +5,7 @@ import math
 import numbers
 import unicodedata
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -30,9 +30,12 @@ class StatisticsError(BlockfedError, ValueError):
 
 
 def summarize_feature(
-    values: NDArray[Any], edges: Sequence[float], policy: SitePolicy
+    values: NDArray[Any], edges: Sequence[float], policy: SitePolicy, is_rounded: bool = False
 ) -> FeatureSummary:
-    """`values` and `edges` are converted, and `values` fills at least the smallest cell."""
+    """`values` and `edges` are converted, and `values` fills at least the smallest cell.
+
+    With `is_rounded`, the moments are rounded although this summary conceals no count.
+    """
     minimum, moments = policy.get_min_cell_count(), None
     if values.dtype == object:
         cells = dict(sorted(Counter(values).items()))
@@ -49,7 +52,7 @@ def summarize_feature(
     else:
         cells = suppress_cells(cells, minimum)
     suppressed_count = len(values) - sum(cells.values())
-    if moments and (suppressed_count or policy.round_counts_to > 1):
+    if moments and (is_rounded or suppressed_count or policy.round_counts_to > 1):
         moments = _round_moments(moments, len(present_values))
     return FeatureSummary(
         cells={label: round_count(count, policy) for label, count in cells.items()},
@@ -86,6 +89,16 @@ def convert_values(name: str, values: Any) -> NDArray[Any]:
     if (np.abs(result[np.isfinite(result)]) > MAX_MAGNITUDE).any():
         raise StatisticsError(f"feature {name!r} has a magnitude above {MAX_MAGNITUDE:g}")
     return result
+
+
+def parse_categories(labels: Collection[str]) -> NDArray[np.float64] | None:
+    """Return the numbers that `labels` spell, with NaN if missing, or None if one is text."""
+    numbers = {MISSING_CELL: math.nan, "False": 0.0, "True": 1.0}
+    try:
+        numbers |= {x: float(x.replace(",", ".")) for x in set(labels) - numbers.keys()}
+    except ValueError:
+        return None
+    return np.array([numbers[label] for label in labels], np.float64)
 
 
 def convert_edges(

@@ -6,7 +6,7 @@ See journal/bug-repeated-statistics.md.
 import hashlib
 import logging
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
@@ -18,7 +18,12 @@ from xxhash import xxh3_64_intdigest
 from blockfed.model.record import Record
 from blockfed.protocol.statistics import MISSING_CELL, FeatureSummary
 from blockfed.site.privacy.policy import SitePolicy
-from blockfed.site.privacy.summaries import convert_edges, find_bins, summarize_feature
+from blockfed.site.privacy.summaries import (
+    convert_edges,
+    find_bins,
+    parse_categories,
+    summarize_feature,
+)
 from blockfed.storage.records import read_record
 
 HISTORY_FILE_NAME = "statistics-history.json"
@@ -51,6 +56,10 @@ class _Release(Record):
     summary: FeatureSummary
     edges: tuple[float, ...] = ()
     fingerprint: _Fingerprint | None = None  # None: from release 0.4.0
+    number_fingerprint: _Fingerprint | None = None  # of categories that all spell numbers
+
+    def describes(self, fingerprint: _Fingerprint, example_count: int) -> bool:
+        return (self.fingerprint, self.example_count) == (fingerprint, example_count)
 
 
 class _LegacyHistory(Record):
@@ -70,59 +79,150 @@ def read_history(site_directory: Path) -> SummaryHistory:
     return SummaryHistory()
 
 
-def release_summary(
+def release_summaries(
+    history: SummaryHistory,
+    features: Mapping[str, NDArray[Any]],
+    bins: Mapping[str, Sequence[float]],
+    policy: SitePolicy,
+) -> tuple[dict[str, FeatureSummary], SummaryHistory]:
+    """Return what may be sent for the results of `convert_values`, and the new history."""
+    keys = {name: (_compute_fingerprint(x), len(x)) for name, x in features.items()}
+    groups = dict(history.features)
+    for name in (name for name in features if name not in history.features):
+        old_names = (x for x in groups if x not in features and groups[x][0].describes(*keys[name]))
+        if (old_name := next(old_names, None)) is not None:  # only its name has changed
+            groups[name] = groups.pop(old_name)
+    # A new name may continue any summary whose values this report no longer has under their name.
+    predecessors = [
+        release
+        for name, group in groups.items()
+        for release in group
+        if not (name in keys and release.describes(*keys[name]))
+        and (release.summary.cells or release.summary.moments)
+    ]
+    history, summaries = SummaryHistory(features=groups), {}
+    for name, values in features.items():
+        edges, others = (
+            convert_edges(name, values, bins.get(name)),
+            predecessors * (name not in groups),
+        )
+        summary, history = _release_summary(
+            history, name, values, keys[name][0], edges, others, policy
+        )
+        if summary:
+            summaries[name] = summary
+    return summaries, history
+
+
+def _release_summary(
     history: SummaryHistory,
     name: str,
     values: NDArray[Any],
-    edges: Sequence[float] | None,
+    fingerprint: _Fingerprint,
+    edges: tuple[float, ...],
+    predecessors: Sequence[_Release],
     policy: SitePolicy,
 ) -> tuple[FeatureSummary | None, SummaryHistory]:
-    """Return the summary that may be sent for a result of `convert_values`, and the new history."""
-    minimum, edges = policy.get_min_cell_count(), convert_edges(name, values, edges)
-    limits, fingerprint = (minimum, policy.round_counts_to), _compute_fingerprint(values)
+    minimum = policy.get_min_cell_count()
+    limits = minimum, policy.round_counts_to
     releases = [  # release 0.4.0 stored no fingerprint
         x.replace(fingerprint=fingerprint.replace(digest=""))
         if x.fingerprint is None and _may_summarize(x, values, minimum)
         else x
         for x in history.features.get(name, ())
     ]
-    related = releases.copy()
     similar = [x for x in releases if _is_similar(x, fingerprint, len(values), minimum)]
     reusable = [x for x in similar if x.policy_limits == limits]
     release = next((x for x in reusable if x.edges == edges), None)
     distinct_count = len(fingerprint.bucket_counts)  # another name may have the same quantity
-    if not release and distinct_count >= max(MIN_IDENTIFYING_VALUE_COUNT, 4 * minimum):
-        related += [x for key, group in history.features.items() if key != name for x in group]
-        similar = [x for x in related if _is_similar(x, fingerprint, len(values), minimum)]
+    is_identifying = distinct_count >= max(MIN_IDENTIFYING_VALUE_COUNT, 4 * minimum)
+    others = [x for key, group in history.features.items() if key != name for x in group]
+    related = releases + ([] if release else others if is_identifying else [*predecessors])
+    similar = [x for x in related if _is_similar(x, fingerprint, len(values), minimum)]
     # Further missing values change no bin, so this includes summaries with any example count.
-    other_edges = {x.edges for x in related if x.fingerprint == fingerprint} - {edges}
+    other_edges = {x.edges for x in releases + others if x.fingerprint == fingerprint} - {edges}
     cause = ""
     if any(x.fingerprint and not x.fingerprint.digest for x in similar):
         cause = (
             f"its summary from release 0.4.0 may differ by fewer than {minimum} values, so it "
             f"stays until {minimum} more change"
         )
-    elif any((x.fingerprint, x.example_count) != (fingerprint, len(values)) for x in similar):
+    elif any(not x.describes(fingerprint, len(values)) for x in similar):
         cause = f"fewer than {minimum} of its values differ from those of an earlier summary"
+        if predecessors and not is_identifying:
+            cause += "; if that is another feature, report both together"
     elif not release and any(_has_small_bin(values, x, edges, minimum) for x in other_edges):
         cause = f"its bin edges and an earlier summary's give a bin of under {minimum} examples"
     elif len(values) < minimum:
         cause = f"it has fewer than {minimum} examples"
+    elif not release:
+        release = _create_release(values, fingerprint, edges, related, policy)
+        if not release:
+            cause = "its summaries as a category and as a number would together reveal a small cell"
+            cause += "; fewer bins may avoid that" if edges else ""
     if cause:
         release = release or next(iter(reusable), None)
         logger.warning("feature %r is %s: %s", name, "not updated" if release else "omitted", cause)
-    elif not release:
-        release = _Release(
-            example_count=len(values),
-            policy_limits=limits,
-            summary=summarize_feature(values, edges, policy),
-            edges=edges,
-            fingerprint=fingerprint,
-        )
     if not release:
         return None, history
     releases = [release, *(x for x in releases if x is not release)][:MAX_SUMMARY_COUNT]
     return release.summary, SummaryHistory(features=history.features | {name: tuple(releases)})
+
+
+def _create_release(
+    values: NDArray[Any],
+    fingerprint: _Fingerprint,
+    edges: tuple[float, ...],
+    related: Sequence[_Release],
+    policy: SitePolicy,
+) -> _Release | None:
+    """Return None if a summary of these values in their other type forbids this one."""
+    minimum, is_category = policy.get_min_cell_count(), values.dtype == object
+    numbers = parse_categories(values) if is_category else values
+    release = _Release(
+        example_count=len(values),
+        policy_limits=(minimum, policy.round_counts_to),
+        summary=summarize_feature(values, edges, policy),
+        edges=edges,
+        fingerprint=fingerprint,
+        number_fingerprint=_compute_fingerprint(numbers)
+        if is_category and numbers is not None
+        else None,
+    )
+    for other in related:
+        category, number = (release, other) if is_category else (other, release)
+        if not (
+            numbers is not None
+            and category.number_fingerprint
+            and category.summary.cells.keys() - {MISSING_CELL}
+            and not number.number_fingerprint
+            and number.fingerprint
+        ):
+            continue
+        if number.fingerprint != category.number_fingerprint:
+            if _is_similar(number, category.number_fingerprint, category.example_count, minimum):
+                return None
+        elif 0 < abs(number.example_count - category.example_count) < minimum:
+            return None
+        elif category.summary.suppressed_count:
+            if _divides_suppressed_cells(numbers, category.summary, number.edges, minimum):
+                return None
+            if not is_category:  # exact moments give the sum of the suppressed values
+                release = release.replace(summary=summarize_feature(values, edges, policy, True))
+            elif number.summary.moments and not number.summary.suppressed_count:
+                return None
+    return release
+
+
+def _divides_suppressed_cells(
+    numbers: NDArray[Any], categories: FeatureSummary, edges: Sequence[float], minimum: int
+) -> bool:
+    """Return whether a bin, less its sent categories, has too few examples to conceal a cell."""
+    sent_numbers = parse_categories(categories.cells)
+    assert sent_numbers is not None
+    counts = np.bincount(find_bins(numbers[~np.isin(numbers, sent_numbers)], edges)).tolist()
+    counts += [] if MISSING_CELL in categories.cells else [int((~np.isfinite(numbers)).sum())]
+    return bool(edges) and any(0 < count < 2 * minimum - 1 for count in counts)
 
 
 def _is_similar(
