@@ -104,6 +104,34 @@ def test_categories_may_equal_a_heading(tmp_path):
     assert read_columns(path, [], ["edema"]) == {"edema": ["edema", "edema", "no"]}
 
 
+@pytest.mark.parametrize("values", [("0", "1"), ("no", "yes")])
+@pytest.mark.parametrize("rare_index", [3, 100, 198])
+def test_one_label_below_other_rows_may_equal_a_heading(tmp_path, values, rare_index):
+    expected = [values[index == rare_index] for index in range(200)]
+    rows = [f"{i}.png,{'Hernia' if x == values[1] else 'None'},{x}" for i, x in enumerate(expected)]
+    (path := tmp_path / "patients.csv").write_text("\n".join(["Image,Finding,Hernia", *rows]))
+
+    assert read_columns(path, [], ["Hernia"]) == {"Hernia": expected}
+
+
+def test_one_cell_below_other_rows_may_name_a_numeric_column(tmp_path):
+    rows = "".join(f"{i},{20 + i},{'age' if i == 17 else ''}\n" for i in range(30))
+
+    assert read_ages(tmp_path, f"id,age,exclusion\n{rows}") == list(range(20, 50))
+
+
+@pytest.mark.parametrize(
+    "titles",
+    [",,\n" * 5, "Cohort,,\n" * 5, "Physician:,Abel,\n" * 2, "Year:,2026,\nWard:,3,\nBeds:,40,\n"],
+)
+def test_several_titles_are_no_data(tmp_path, titles):
+    rows = "Case,Physician,Code\nP1,Abel,J18\nP2,Abel,\nP3,,\n,,\n"
+    (path := tmp_path / "patients.csv").write_text(f"By:,Code,\n{titles}{rows}")
+
+    with pytest.raises(ConfigurationError, match=r"lines 1 and \d both"):
+        read_columns(path, [], ["code"])
+
+
 def test_category_of_a_single_column_may_equal_its_heading(tmp_path):
     (path := tmp_path / "patients.csv").write_text("Smoker\nsmoker\nno\n")
 

@@ -15,6 +15,7 @@ from blockfed.storage.csv_tables import MAX_TITLE_ROW_COUNT, Row, Table, find_ta
 
 MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
 MIN_TOTAL_TERM_COUNT = 10  # one value can equal the sum of fewer by chance
+MIN_MATCHING_ROW_COUNT = 3  # a title such as `Ward:,3` can match a row of data by chance
 ENCODING_REMEDY = "is not UTF-8; save it as CSV UTF-8"
 
 _INFINITY = re.compile(r"[+-]?inf(inity)?", re.IGNORECASE)
@@ -75,12 +76,33 @@ def _check_single_header(table: Table, rows: Sequence[Row], names: Sequence[str]
         if headings != header and set(headings).issuperset(expected_headings):
             indexes = tuple(map(headings.index, expected_headings))
             line_numbers[indexes].setdefault(tuple(cells), line_number)
-    for line_number, *other_line_numbers in map(dict.values, line_numbers.values()):
-        if not other_line_numbers:
+    for indexes, lines in line_numbers.items():
+        line_number, *other_line_numbers = lines.values()
+        named_indexes = {*indexes, *map(header.index, expected_headings)}
+        if not (other_line_numbers or _follows_data(table, rows, line_number, named_indexes)):
             raise ConfigurationError(
                 f"lines {table.header_line_number} and {line_number} both name the columns; "
                 "delete the rows above the header, or rename a column that equals a cell's value"
             )
+
+
+def _follows_data(table: Table, rows: Sequence[Row], line_number: int, indexes: set[int]) -> bool:
+    """Return whether rows above `line_number` recur below it, which no title does.
+
+    Two rows match if their empty cells and numbers are in the same columns, and their texts in the
+    columns `indexes` are equal.
+    """
+
+    def describe_row(cells: Sequence[str]) -> tuple[object, ...]:
+        return tuple(
+            float if parse_number(x, table.delimiter) else x if i in indexes else bool(x)
+            for i, x in enumerate(cells)
+        )
+
+    rows = [row for row in rows[: 2 * MAX_TITLE_ROW_COUNT] if any(row[1][i] for i in indexes)]
+    later_rows = {describe_row(cells) for number, cells in rows if number > line_number}
+    matches = (describe_row(cells) in later_rows for number, cells in rows if number < line_number)
+    return sum(matches) >= MIN_MATCHING_ROW_COUNT
 
 
 def _list_rows(table: Table) -> list[Row]:
