@@ -1,4 +1,4 @@
-"""Compares two starts after a held block's expiry: the version, or it and half of the last round.
+"""Compares the version after a held block's expiry with three starts that carry half of some steps.
 
 Usage: python journal/alternatives/expired_progress.py. See ../bug-expiry-of-newest-steps.md.
 """
@@ -17,7 +17,10 @@ def build_network():
 
 
 def run_trial(seed, pretraining_step_count, round_step_count):
-    """Return the held-out loss of the carried start minus the version's, then after a round."""
+    """Return the held-out loss after a round from each start, minus that from the version.
+
+    They carry the last round, that round with every tensor clamped, and all but the first round.
+    """
     torch.manual_seed(seed)
     teacher, model, inputs = build_network(), build_network(), torch.randn(25_000, 32)
     labels = torch.distributions.Categorical(logits=10 * teacher(inputs)).sample()
@@ -41,9 +44,11 @@ def run_trial(seed, pretraining_step_count, round_step_count):
     history.append(version := train_model(initial, (0, 19_000), pretraining_step_count))
     for _ in range(HELD_ROUND_COUNT):
         history.append(train_model(history[-1], site_rows, round_step_count))
-    starts = version + (history[-1] - history[-2]) / 2, version
-    results = [train_model(start, site_rows, round_step_count) for start in starts]
-    return [compute_loss(carried) - compute_loss(plain) for carried, plain in (starts, results)]
+    last_start, live = history[-2:]
+    clamped = live.clamp(version.minimum(last_start), version.maximum(last_start))
+    starts = [version + (live - x) / 2 for x in (last_start, clamped, history[1], live)]
+    *losses, plain = (compute_loss(train_model(x, site_rows, round_step_count)) for x in starts)
+    return [loss - plain for loss in losses]
 
 
 for counts in [(0, 30), (0, 300), (2000, 30), (2000, 300)]:

@@ -38,8 +38,8 @@ def has_saved_tensor(directory, name, expected):
     )
 
 
-@expect_failure("only a reused module's parameters are recognized")
-def test_private_buffer_edit_between_two_jobs_is_preserved(tmp_path):
+@expect_failure("another module's edit looks like a random initialization")
+def test_private_edit_in_another_module_is_preserved(tmp_path):
     def run_job():
         for _ in join_federation(model, directory, timeout=TIMEOUT):
             model(torch.randn(8, 4)).tanh().sum().backward()
@@ -55,6 +55,7 @@ def test_private_buffer_edit_between_two_jobs_is_preserved(tmp_path):
         run_job()
         if not has_saved_tensor(directory, "1.running_mean", model[1].running_mean):
             pytest.fail("the first job did not save running_mean")
+        model = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4))
         expected = model[1].running_mean.fill_(7).clone()
         for _ in join_federation(model, directory, timeout=TIMEOUT):
             is_kept = torch.equal(model[1].running_mean, expected)

@@ -1,18 +1,14 @@
 """Training that is sent although it had no data, too little, or has counted. See README.md."""
 
-import shutil
 from types import SimpleNamespace
 
 import pytest
 import torch
 from torch import nn
 
-from blockfed import Client
-from blockfed.torch import join_continuously
 from blockfed.torch.loops.examples import ExampleCounter
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
 from tests.torch_adapter.models import make_version
-from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_steps
 from tests.torch_adapter.test_known_counts import LABEL_CONFIG
 from tests.torch_adapter.test_layer_inputs import (
     ALL_BLOCKS,
@@ -21,7 +17,6 @@ from tests.torch_adapter.test_layer_inputs import (
     create_site,  # noqa: F401
     generate_batches,
 )
-from tests.torch_adapter.test_replaced_training import read_next_job
 
 
 def expect_failure(reason):
@@ -64,24 +59,6 @@ def test_placeholder_beside_a_varying_mask_is_left_out(create_site):  # noqa: F8
     if site.declare_blocks(encode, generate_batches([4] * 3)) != ALL_BLOCKS:
         pytest.fail("the round with data was not declared")
     assert site.declare_blocks(encode, [torch.zeros(4, 8)] * 3) == {"other"}
-
-
-@expect_failure("only the last counted base is compared with the directory's log")
-def test_restored_progress_does_not_count_again_after_an_update(federation, tmp_path):  # noqa: F811
-    model, directory = StepModel(), federation.enroll_site()
-    with join_continuously(model, directory, COUNTS, steps_per_round=1) as site:
-        train_steps(site, model, [0, 1])  # the second step is saved
-    shutil.copytree(directory, backup_directory := tmp_path / "backup")
-    federation.commit_updates()
-    read_next_job(directory)
-    federation.commit_updates()
-    with Client(backup_directory) as client:
-        base = client.fetch_version(timeout=TIMEOUT)
-        base.tensors["common"][-1] += 1
-        client.submit_update(base, base.tensors, {"common": 1}, timeout=TIMEOUT)
-    federation.commit_updates()
-
-    assert read_next_job(backup_directory)[0] == [1, 0.5, 0]
 
 
 @expect_failure("a loop does not see which rows have a label")

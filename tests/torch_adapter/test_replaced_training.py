@@ -12,6 +12,7 @@ from safetensors.torch import load_file
 from torch import nn
 from torch.testing import assert_close
 
+from blockfed import Client, UpdateRefusedError
 from blockfed.errors import ConfigurationError
 from blockfed.torch import join_continuously, join_federation, preview_update
 from blockfed.torch.boundaries import private_history
@@ -495,3 +496,74 @@ def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path,
 
     saved_values = load_file(federation.site_directory / "private.safetensors")
     assert saved_values["0.num_batches_tracked"] == len(steps) > 0
+
+
+def submit_with_client(directory):
+    with Client(directory) as client:
+        base = client.fetch_version(timeout=TIMEOUT)
+        base.tensors["common"][-1] += 1
+        client.submit_update(base, base.tensors, {"common": 1}, timeout=TIMEOUT)
+
+
+@pytest.mark.parametrize("is_restored", [True, False])
+def test_update_through_a_client_does_not_hide_counted_steps(federation, tmp_path, is_restored):
+    model, directory = StepModel(), federation.enroll_site()
+    with join_continuously(model, directory, step_model.COUNTS, steps_per_round=1) as site:
+        train_steps(site, model, [0, 1])  # the second step is saved
+    federation.commit_updates()
+    if is_restored:
+        backup_directory = shutil.copytree(directory, tmp_path / "backup")
+        read_next_job(directory)
+        federation.commit_updates()
+        directory = backup_directory
+    else:  # the site skips a round
+        federation.cluster.close_round(TIMEOUT)
+    submit_with_client(directory)
+    federation.commit_updates()
+
+    assert read_next_job(directory)[0] == [1, 0.5, 0]
+
+
+def test_refused_duplicate_does_not_hide_counted_steps(federation, tmp_path):
+    model, directory = StepModel(), federation.enroll_site()
+    with join_continuously(model, directory, step_model.COUNTS, steps_per_round=1) as site:
+        train_steps(site, model, [0, 1])
+    backup_directory = shutil.copytree(directory, tmp_path / "backup")
+    federation.commit_updates()
+    read_next_job(directory)
+    with Client(backup_directory) as client:
+        base = client.fetch_version(timeout=TIMEOUT)
+        base.tensors["common"][-1] += 1
+        federation.commit_updates()
+        with pytest.raises(UpdateRefusedError):
+            client.submit_update(base, base.tensors, {"common": 1}, timeout=TIMEOUT)
+
+    assert read_next_job(backup_directory)[0] == [1, 0.5, 0]
+
+
+@pytest.mark.parametrize("event", ["edit", "checkpoint", "new_module", None])
+@pytest.mark.parametrize("block_kind", ["trained", "frozen", "buffers"])
+def test_buffer_edit_between_two_jobs_goes_to_a_conflict_file(tmp_path, block_kind, event):
+    def build_model():
+        norm = nn.BatchNorm1d(4, affine=block_kind != "buffers")
+        return nn.Sequential(norm.requires_grad_(block_kind == "trained"), nn.Linear(4, 4))
+
+    def run_job():
+        with enter_round(model, edits.site_directory):
+            model(torch.randn(8, 4)).tanh().sum().backward()
+            torch.optim.SGD(model.parameters(), lr=0.01).step()
+
+    with EditFederation(tmp_path, model := build_model(), 1, NORM_BLOCKS) as edits:
+        run_job()
+        for value in (7, 8):
+            if event in ("checkpoint", "new_module"):
+                state, model = model.state_dict(), build_model()
+            if event == "checkpoint":
+                model.load_state_dict(state)
+            if event in ("edit", "checkpoint"):
+                model[0].running_mean.fill_(value)
+            run_job()
+
+    paths = edits.site_directory.glob("private.conflict-*")
+    is_recognized = event == "edit" or (event, block_kind) == ("checkpoint", "trained")
+    assert sorted(load_file(x)["0.running_mean"][0] for x in paths) == [7, 8] * is_recognized

@@ -38,6 +38,7 @@ from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
 from blockfed.site.statistics import Bins, prepare_report, send_report
 from blockfed.site.submission.delivery import PendingUpdate
+from blockfed.site.submission.foreign_updates import find_foreign_base
 from blockfed.site.training_script import TrainingScript, compute_script_digest
 
 LOCK_CANCELLATION_INTERVAL_SECONDS = 0.2
@@ -409,6 +410,13 @@ class Client(SiteReader):
             return await send_report(self._leader, self.directory, prepared)
 
         return self.run_coroutine(prepare_and_send(), timeout)
+
+    def _find_foreign_base(self, base_numbers: range, timeout: float | None) -> int | None:
+        async def find_base() -> int | None:
+            level = (await self._site.get_profile()).feature_level
+            return await find_foreign_base(self.directory, self._leader, level, base_numbers)
+
+        return self.run_coroutine(find_base(), timeout)
 
     def _persist_during_exit(self) -> None:
         if has_last_hook_run.is_set():

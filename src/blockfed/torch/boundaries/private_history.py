@@ -99,7 +99,7 @@ class PrivateHistory:
 
     def observe_later_steps(self, parameters: Collection[Tensor]) -> None:
         """Call it after a loop's last save."""
-        if self._fingerprint:
+        if parameters:
             _later_steps[self._store_path] = _LaterSteps(self._store_path, parameters)
 
 

@@ -91,8 +91,7 @@ class PrivateStore:
             is_converted = _find_mode(tensors) not in (None, metadata.get(MODE_KEY))
             is_converted &= MODE_KEY in metadata
             with self._enter_mode(tensors, metadata[MODE_KEY]) if is_converted else nullcontext():
-                if not is_initial:
-                    self._preserve_checkpoint(tensors, saved, trained or {}, is_converted)
+                self._preserve_checkpoint(tensors, saved, trained or {}, is_initial, is_converted)
                 self._load_tensors(saved, tensors)
 
     def save_tensors(self, tensors: Tensors, is_submitted: bool = True) -> None:
@@ -247,29 +246,42 @@ class PrivateStore:
         return path
 
     def _preserve_checkpoint(
-        self, tensors: Tensors, saved: Tensors, trained: Mapping[str, bool], is_converted: bool
+        self,
+        tensors: Tensors,
+        saved: Tensors,
+        trained: Mapping[str, bool],
+        is_initial: bool,
+        is_converted: bool,
     ) -> None:
         """Values that resemble the file's are no new initialization, and may be further trained."""
-        parameters = _select_parameters(tensors)
         pairs = {
             name: (tensor.detach().cpu(), saved[name].to(tensor.dtype))
-            for name, tensor in parameters.items()
+            for name, tensor in tensors.items()
             if name in saved and saved[name].shape == tensor.shape
         }
+        parameters = {
+            name: pairs.pop(name) for name in _select_parameters(tensors) if name in pairs
+        }
         is_same = _is_conversion if is_converted else _is_equal
-        changed_names = {name for name, pair in pairs.items() if not is_same(*pair)}
+        changed_names = {name for name, pair in parameters.items() if not is_same(*pair)}
+        if is_initial and changed_names:
+            return
         if names := set(filter(trained.get, changed_names)):
             raise ConfigurationError(
                 f"this process has trained the private tensors {format_names(names)} outside a "
                 f"loop, and {self.path} would replace them; move that file away to keep the "
                 "module's values, or omit that training if the file exists"
             )
-        digest = _compute_digest(_compute_checksums(parameters))
+        has_buffer_change = not all(_is_equal(*pair) for pair in pairs.values())
+        digest = _compute_digest(_compute_checksums(tensors))
         path = self.path.with_stem(f"{self.path.stem}.conflict-{digest}")
-        if not changed_names or path.exists():
+        if not (changed_names or has_buffer_change) or path.exists():
             return
-        is_trained = not changed_names.isdisjoint(trained)
-        if is_trained or _compute_correlation(list(pairs.values())) >= MIN_CHECKPOINT_CORRELATION:
+        is_trained = not changed_names.isdisjoint(trained) or (has_buffer_change and bool(trained))
+        is_similar = not is_initial  # initial parameters can equal the file's in any new module
+        if changed_names and not is_trained:
+            is_similar = _compute_correlation([*parameters.values()]) >= MIN_CHECKPOINT_CORRELATION
+        if is_trained or is_similar:
             save_tensors(path, tensors, self._build_metadata())
             logger.warning(
                 "%s replaces the module's private blocks, which come from a checkpoint or from "

@@ -95,6 +95,12 @@ class ProgressStore:
             record and (record.trained_blocks or (self._has_newest and not record.update_id))
         )
 
+    @property
+    def trained_base(self) -> int | None:
+        """The number of the version from which the file's trained blocks started."""
+        record = self._record
+        return record.base.number if record and self.has_trained_blocks else None
+
     @contextlib.contextmanager
     def track_job(self) -> Iterator[None]:
         """Release the file after the block, and report an earlier job that never left its own."""

@@ -25,6 +25,7 @@ from blockfed.site.privacy.policy import (
     WithdrawnUpdateError,
     read_policy,
 )
+from blockfed.site.rounds import RoundInfo
 from blockfed.site.submission.missing_base import UnknownOutcomeError
 from blockfed.site.submission.outbox import CorruptOutboxError
 from blockfed.site.updates.counts import compute_block_counts, list_explicit_blocks
@@ -138,6 +139,8 @@ class SiteSession:
         self.has_left_boundary = False
         self._private_history = PrivateHistory(state_directory)
         self.progress_store = ProgressStore(state_directory, build_metadata)
+        # Of an update that may hold the file's steps, sent by another copy of the directory.
+        self.foreign_base: int | None = None
         self._restore_private_blocks()
 
     @property
@@ -282,6 +285,16 @@ class SiteSession:
             return version
         del version  # the site lost a modality during the fetch
         return client.fetch_version(with_frozen_base=False, timeout=timeout)
+
+    def fetch_round_info(self, version: Version, timeout: float | None) -> RoundInfo:
+        """Call it after the fetch of `version`. It also sets `foreign_base`."""
+        info, first_base = self.client.get_round_info(timeout), self.progress_store.trained_base
+        last_base, self.foreign_base = info.status.last_counted_base, None
+        if first_base is not None and last_base is not None:
+            max_age = info.status.max_staleness + 1 + len(version.extension_numbers)
+            if numbers := range(max(first_base, version.number - max_age), last_base + 1):
+                self.foreign_base = self.client._find_foreign_base(numbers, timeout)
+        return info
 
     def load_version(self, version: Version, progress: MutableMapping[str, Tensor]) -> None:
         """Load `version` into the module, except for the tensors that `progress` replaces."""

@@ -8,7 +8,6 @@ from torch import Tensor
 
 from blockfed.client.version_cache import Version
 from blockfed.model.schema import TensorKind
-from blockfed.site.privacy.egress_log import find_records
 from blockfed.site.rounds import RoundInfo, UploadTimer
 from blockfed.site.submission.refused_updates import list_refused_updates
 from blockfed.torch.loops.limits import TrainingLimiter
@@ -50,14 +49,14 @@ class SiteProgress:
         if after is None:
             self.download_seconds = time.monotonic() - started_at
             self.timer = UploadTimer(self.download_seconds, session.client.directory)
-        self.info = session.client.get_round_info(session.timeout)
+        self.info = session.fetch_round_info(self.base, session.timeout)
 
     def start_merge(self) -> None:
         """Reduce `saved` to the part that applies to `base`, and start counting from there."""
         session, status, examples = self.session, self.info.status, self.limiter.examples
         record = self.saved.record if self.saved else ProgressRecord(base=self.base.id)
         foreign_blocks: frozenset[str] = frozenset()
-        if session.progress_store.has_trained_blocks and self._has_foreign_update(record):
+        if session.foreign_base is not None and session.foreign_base >= record.base.number:
             foreign_blocks, record = (
                 record.trained_blocks,
                 record.replace(trained_blocks=frozenset()),
@@ -165,14 +164,6 @@ class SiteProgress:
             else:
                 self._outcomes[submission.update_id] = outcome
                 session.pending_submissions.remove(submission)
-
-    def _has_foreign_update(self, record: ProgressRecord) -> bool:
-        """Return whether a copy of the site's directory may have resumed and sent `record`."""
-        base_number = self.info.status.last_counted_base
-        if base_number is None or base_number < record.base.number:
-            return False
-        records = find_records(self.session.client.directory, "declaration")
-        return not any(x.declaration and x.declaration.base.number == base_number for x in records)
 
     def _list_usable_blocks(self) -> set[str]:
         """Return the trainable blocks whose parameters are all saved, with the module's shapes."""

@@ -103,5 +103,5 @@ class BackgroundTransfer:
 
     def _fetch_version(self, after: int | None, outcome: FinalOutcome) -> TransferResult:
         version = self._session.fetch_version(after, None)
-        info = self._session.client.get_round_info()
+        info = self._session.fetch_round_info(version, None)
         return TransferResult(version, info, "refused" if self.is_refused else outcome)

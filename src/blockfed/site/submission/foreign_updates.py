@@ -1,0 +1,35 @@
+"""Finds a counted update that another copy of the site's directory has sent, as before a restore.
+
+See journal/bug-restored-steps-after-an-update.md.
+"""
+
+import asyncio
+from pathlib import Path
+
+from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.sites import FIND_UPDATE, FIND_UPDATE_FEATURE_LEVEL, UpdateLookup
+from blockfed.site.privacy.egress_log import find_records
+from blockfed.transport.leader import LeaderClient
+
+
+async def find_foreign_base(
+    site_directory: Path, leader: LeaderClient, feature_level: int, base_numbers: range
+) -> int | None:
+    """Return the highest of `base_numbers` whose counted update is not in the egress log.
+
+    The last of them must be the site's last counted base.
+    """
+    records = await asyncio.to_thread(find_records, site_directory, "declaration")
+    logged = {(x.base.number, x.update_id) for record in records if (x := record.declaration)}
+    if feature_level < FIND_UPDATE_FEATURE_LEVEL:
+        return min(set(base_numbers[-1:]) - {number for number, _ in logged}, default=None)
+    for number in reversed(base_numbers):
+        try:
+            update = await leader.call(FIND_UPDATE, UpdateLookup(base_number=number))
+        except RequestError as error:
+            if error.code is not ErrorCode.NOT_FOUND:
+                raise
+            return number  # every replica has lost the version that may hold it
+        if update.outcome and (number, update.update_id) not in logged:
+            return number
+    return None
