@@ -30,7 +30,7 @@ checkpoint that equals M, as the manual advises before a loop. Both can write th
 
 **Edits that do not correlate.** A model that reviewed this rule found that such an edit, as of a one-element temperature or a head fitted in closed form, was replaced without a conflict file or a warning.
 Parameters that are the very objects of the process's last loop are no new module's initialization, so they are now preserved whatever their values, at the cost of one file.
-`test_edit_between_two_jobs_goes_to_a_conflict_file` shows it. In another module, such values still equal a random initialization, and are replaced silently. So are edited buffers, which any evaluation may change.
+`test_edit_between_two_jobs_goes_to_a_conflict_file` shows it. In another module, such values still equal a random initialization, and are replaced silently. Buffers [follow the same rule](bug-private-buffers-between-jobs.md).
 
 **World size.** Under FSDP2, a fingerprint covers the first shard, so it never matched with another number of ranks.
 `private.steps` now has the shards' row counts, and the comparison uses those rows of the gathered tensors.

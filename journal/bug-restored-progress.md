@@ -7,7 +7,7 @@
 **Cause.** Only the deletion of the local file recorded that the saved steps were sent.
 
 **Fix.** The round's status has the base of the site's last counted update. If that is not older than the file's base, and the egress log has no update
-from it, another copy of the directory has sent it, and the saved steps are dropped with a warning. Held blocks need no such rule: their digests show whether they counted.
+from it, another copy of the directory has sent it, and the saved steps are dropped with a warning. It now [compares update IDs](bug-restored-steps-after-an-update.md). Held blocks need no such rule: their digests show whether they counted.
 
 **What was rejected.** Dropping after any later update would lose the file of one of two concurrent jobs in one directory. The log tells those apart.
 
