@@ -8,6 +8,7 @@ CONFIG = """
 name = "tied"
 blocks = [{ name = "shared", tensors = ["*.weight"] }]
 model = { lookup_tables = ["PATTERN"] }
+has_table.shared = false
 """
 
 

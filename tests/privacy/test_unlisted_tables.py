@@ -58,7 +58,7 @@ def test_possible_table_is_refused(setting, shapes, subject):
     ("setting", "shapes", "has_threshold"),
     [
         ("", {"text.lexicon": (255, 255), "text.bias": (1000,)}, False),
-        ("", {"text.wte.weight": (300, 4), "trunk.weight": (500, 500)}, True),
+        ("", {"text.wte.weight": (300, 256), "trunk.weight": (500, 500)}, True),
         (LISTED_TABLE, {}, True),
         ("modalities.report.has_tokens = false", {}, False),
         (f'{HAS_TOKENS}has_table."encoder.text" = false', {}, True),
@@ -153,19 +153,44 @@ def test_status_of_an_earlier_federation_names_the_modality_and_its_remedy(tmp_p
         assert "no shared blocks ['other']" in error
 
 
-@pytest.mark.xfail(strict=True, reason="every text encoder has further large matrices")
-def test_second_table_of_a_modality_is_refused():
+@pytest.mark.parametrize(
+    ("setting", "shapes", "statement"),
+    [
+        ("", {"text.wte.weight": (300, 4)}, '"encoder.text" = false'),
+        ("", {"text.wte.weight": (256, 4), "text.lexicon": (4, 256)}, '"encoder.text" = false'),
+        (HAS_TOKENS, {"text.lexicon": (5000,)}, '"encoder.text" = false'),
+        ("", {"text.wte.weight": (300, 4), "text.lexicon": (5000,)}, '"encoder.text" = false'),
+        ('model.constants = ["text.lexicon"]\n', {}, "has_tokens = false"),
+    ],
+    ids=["second", "same_vocabulary", "vector", "second_vector", "constant"],
+)
+def test_tensor_with_an_unmatched_axis_is_refused(setting, shapes, statement):
+    with pytest.raises(ConfigurationError, match=rf"'text\.lexicon'(?s:.*){statement}$") as error:
+        validate_model(CONFIG + setting, SHAPES | shapes)
+
+    validate_model(
+        CONFIG + setting + str(error.value).partition("configuration:")[2], SHAPES | shapes
+    )
+    assert validate_model(CONFIG + setting + LISTED_TABLE, SHAPES | shapes)
+
+
+def test_text_encoder_with_a_table_needs_no_statement():
+    layer = nn.TransformerEncoderLayer(256, 4, 1024)
+    encoder = nn.ModuleDict(
+        {"wte": nn.Embedding(3000, 256), "layer": layer, "head": nn.Linear(256, 500)}
+    )
+    shapes = {f"text.{name}": tuple(x.shape) for name, x in encoder.state_dict().items()}
+
+    assert validate_model(CONFIG, shapes | {"trunk.weight": (8, 900)})
+
+
+@pytest.mark.xfail(strict=True, reason="its rows have the size of a width")
+def test_second_table_with_the_size_of_another_axis_is_refused():
     with pytest.raises(ConfigurationError):
-        validate_model(CONFIG, SHAPES | {"text.wte.weight": (300, 4)})
+        validate_model(CONFIG, SHAPES | {"text.wte.weight": (300, 256)})
 
 
-@pytest.mark.xfail(strict=True, reason="only trained matrices are examined")
-def test_constant_table_below_small_layers_is_refused():
-    with pytest.raises(ConfigurationError):
-        validate_model(CONFIG + 'model.constants = ["text.lexicon"]', SHAPES)
-
-
-@pytest.mark.xfail(strict=True, reason="only matrices are examined")
+@pytest.mark.xfail(strict=True, reason="a model that is one flat vector has the same shape")
 def test_vector_with_a_weight_for_each_word_is_refused():
     with pytest.raises(ConfigurationError):
         validate_model(CONFIG, SHAPES | {"text.lexicon": (5000,)})
