@@ -30,7 +30,7 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
         max_delta=config.max_delta,
         max_buffer_value=config.max_buffer_value,
         wide_chunks=context.masking_hints.refresh_wide_chunks(
-            config, capacity, limits.weight_capacity
+            config, capacity, limits.weight_capacity, peer.protocol_version
         ),
     )
 

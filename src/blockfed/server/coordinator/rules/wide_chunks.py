@@ -8,8 +8,8 @@ Only these chunks are narrow, with 4 bytes for each value:
 - Chunks of over 8 MiB, and the largest blocks if a worker could not stage the update. Give each
   worker room for twice the model, plus two chunks.
 
-A site widens chunks itself if a changed tensor is wholly below 32 units, or with
-`fixed_upload_size`.
+A site widens chunks itself if a tensor's change is wholly below 32 units, or with
+`fixed_upload_size`. One of release 0.4.0 or older may not, so it gets no narrow parameters.
 """
 
 import math
