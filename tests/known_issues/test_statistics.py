@@ -3,14 +3,20 @@
 import numpy as np
 import pytest
 
+from blockfed.site.privacy.summary_history import HISTORY_FILE_NAME
 from blockfed.site.statistics import prepare_report
+from blockfed.storage.records import write_record
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_category_that_is_computed_from_a_number_reveals_no_small_cell(tmp_path):
-    features = {"age": (ages := np.arange(10, 110)), "is_over_60": ages > 60}
+def test_computed_feature_in_a_later_report_reveals_no_small_cell(tmp_path):
+    first = prepare_report(
+        tmp_path, {"xray": 100}, {"age": (ages := np.arange(10, 110))}, {"age": [60]}
+    )
+    write_record(tmp_path / HISTORY_FILE_NAME, first.history)
 
-    report = prepare_report(tmp_path, {"xray": 100}, features, {"age": [60]}).report
+    second = prepare_report(tmp_path, {"xray": 100}, {"is_over_60": ages > 60}, None)
 
-    cells = {label: n for x in report.features.values() for label, n in x.cells.items()}
+    summaries = first.report.features | second.report.features
+    cells = {label: n for x in summaries.values() for label, n in x.cells.items()}
     assert cells.get("60..", 0) - cells.get("True", 0) != 1

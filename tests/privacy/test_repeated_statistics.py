@@ -273,7 +273,7 @@ def test_renamed_feature_reveals_no_single_value(report_values, tmp_path, caplog
 )
 def test_flag_under_a_new_name_reveals_no_single_value(tmp_path, reports, expected_names):
     for counts in reports:
-        features = {name: np.arange(100) < count for name, count in counts.items()}
+        features = {name: np.roll(np.arange(100) < n, 20 * ord(name)) for name, n in counts.items()}
         prepared = prepare_report(tmp_path, {"xray": 100}, features, None)
         write_record(tmp_path / HISTORY_FILE_NAME, prepared.history)
 
@@ -293,7 +293,7 @@ def test_two_features_of_the_same_values_need_distant_edges(tmp_path, values, ed
 @pytest.mark.parametrize(("value_count", "example_count"), [(25, 40), (50, 100), (80, 70)])
 def test_unrelated_features_with_similar_counts_are_all_sent(tmp_path, value_count, example_count):
     generator = np.random.default_rng(0)
-    features = {f"flag_{n}": np.arange(example_count) < n for n in (15, 17)}
+    features = {f"flag_{n}": generator.permutation(example_count) < n for n in (15, 17)}
     features |= {
         f"score_{i}": generator.integers(value_count, size=example_count) for i in range(20)
     }

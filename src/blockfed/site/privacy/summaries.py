@@ -122,6 +122,13 @@ def find_bins(values: NDArray[np.float64], edges: ArrayLike) -> NDArray[np.intp]
     return np.digitize(values, np.asarray(edges, dtype))
 
 
+def list_bin_labels(edges: Sequence[float]) -> list[str]:
+    """The first and the last bin are unbounded."""
+    texts = ["", *(repr(edge).removesuffix(".0") for edge in edges), ""]
+    labels = [f"{lower}..{upper}" for lower, upper in itertools.pairwise(texts)]
+    return labels if len(edges) else [PRESENT_CELL]
+
+
 def suppress_cells(cells: Mapping[str, int], min_cell_count: int) -> dict[str, int]:
     """Return the cells that may be sent together with the total of all.
 
@@ -142,11 +149,8 @@ def _is_missing(item: object) -> bool:
 
 
 def _count_bins(values: NDArray[np.float64], edges: Sequence[float]) -> dict[str, int]:
-    """The first and the last bin are unbounded."""
-    texts = ["", *(repr(edge).removesuffix(".0") for edge in edges), ""]
-    labels = [f"{lower}..{upper}" for lower, upper in itertools.pairwise(texts)]
-    counts = np.bincount(find_bins(values, edges), minlength=len(labels))
-    return dict(zip(labels if len(edges) else [PRESENT_CELL], counts.tolist(), strict=True))
+    counts = np.bincount(find_bins(values, edges), minlength=len(edges) + 1)
+    return dict(zip(list_bin_labels(edges), counts.tolist(), strict=True))
 
 
 def _allows_moments(values: NDArray[np.float64], cell_count: int, min_cell_count: int) -> bool:

@@ -18,6 +18,7 @@ from xxhash import xxh3_64_intdigest
 from blockfed.model.record import Record
 from blockfed.protocol.statistics import MISSING_CELL, FeatureSummary
 from blockfed.site.privacy.policy import SitePolicy
+from blockfed.site.privacy.related_features import assign_cells, determines_small_cell
 from blockfed.site.privacy.summaries import (
     convert_edges,
     find_bins,
@@ -101,20 +102,39 @@ def release_summaries(
         and (release.summary.cells or release.summary.moments)
     ]
     history, summaries = SummaryHistory(features=groups), {}
+    minimum = policy.get_min_cell_count()
+    sent_cells = {
+        name: assign_cells(features[name], groups[name][0].edges, groups[name][0].summary)
+        for name in features
+        if name in groups and _is_similar(groups[name][0], *keys[name], minimum)
+    }
     for name, values in features.items():
-        edges, others = (
-            convert_edges(name, values, bins.get(name)),
-            predecessors * (name not in groups),
+        edges = convert_edges(name, values, bins.get(name))
+        others = [] if name in groups else predecessors
+        releases = _select_release(history, name, values, keys[name][0], edges, others, policy)
+        if not releases:
+            continue
+        cells = assign_cells(values, releases[0].edges, releases[0].summary)
+        other_cells = {k: x for k, x in sent_cells.items() if k != name and len(x) == len(cells)}
+        related_names = (
+            k for k, x in other_cells.items() if determines_small_cell(cells, x, minimum)
         )
-        summary, history = _release_summary(
-            history, name, values, keys[name][0], edges, others, policy
-        )
-        if summary:
-            summaries[name] = summary
+        is_new = all(x.summary != releases[0].summary for x in groups.get(name, ()))
+        if is_new and (other_name := next(related_names, None)):
+            logger.warning(
+                "feature %r is omitted: its cells and those of %r differ by under %d examples; "
+                "other bins may avoid that",
+                name,
+                other_name,
+                minimum,
+            )
+            continue
+        summaries[name], sent_cells[name] = releases[0].summary, cells
+        history = SummaryHistory(features=history.features | {name: releases})
     return summaries, history
 
 
-def _release_summary(
+def _select_release(
     history: SummaryHistory,
     name: str,
     values: NDArray[Any],
@@ -122,7 +142,8 @@ def _release_summary(
     edges: tuple[float, ...],
     predecessors: Sequence[_Release],
     policy: SitePolicy,
-) -> tuple[FeatureSummary | None, SummaryHistory]:
+) -> tuple[_Release, ...]:
+    """Return the feature's releases, with the one to send first, or none if it is omitted."""
     minimum = policy.get_min_cell_count()
     limits = minimum, policy.round_counts_to
     releases = [  # release 0.4.0 stored no fingerprint
@@ -164,9 +185,8 @@ def _release_summary(
         release = release or next(iter(reusable), None)
         logger.warning("feature %r is %s: %s", name, "not updated" if release else "omitted", cause)
     if not release:
-        return None, history
-    releases = [release, *(x for x in releases if x is not release)][:MAX_SUMMARY_COUNT]
-    return release.summary, SummaryHistory(features=history.features | {name: tuple(releases)})
+        return ()
+    return (release, *(x for x in releases if x is not release))[:MAX_SUMMARY_COUNT]
 
 
 def _create_release(
