@@ -5,14 +5,17 @@ from dataclasses import replace
 
 import pytest
 
-from blockfed.protocol import sites
+from blockfed.protocol import replicas, sites
 from blockfed.protocol.errors import RefusalReason
 from blockfed.server.coordinator.rules.schedule import MIN_EXTENSION_SECONDS
+from blockfed.server.coordinator.scheduler import MIN_RESEND_DURATION_COUNT
 from blockfed.server.coordinator.updates import submission
+from tests.deterministic.network import SimulatedNetwork
 from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.steering import set_finished
 from tests.deterministic.test_accepted_updates import close_round, void_round
 from tests.deterministic.test_group_faults import accept_all_sites, get_context, set_paused
+from tests.deterministic.test_region_blame import block_links
 from tests.deterministic.test_region_conflicts import CONFLICTING_POLICIES
 from tests.deterministic.test_region_updates import permit_deferral_voids
 
@@ -25,14 +28,16 @@ def uncertain_attendance(monkeypatch):
     monkeypatch.setattr(submission, "check_residency", lambda *_: None)
 
 
-def run_scenario(scenario, max_staleness=3, expected_failures=(), **options):
+def run_scenario(
+    scenario, max_staleness=3, expected_failures=(), duration_seconds=DURATION_SECONDS, **options
+):
     async def run_calm_scenario(simulation):
         simulation.workload.is_calm = True
         await scenario(simulation)
 
     config = create_region_config(**options)
     rounds = config.settings.rounds.replace(
-        duration_seconds=DURATION_SECONDS, max_staleness=max_staleness
+        duration_seconds=duration_seconds, max_staleness=max_staleness
     )
     config = replace(
         config,
@@ -100,6 +105,88 @@ def test_round_awaits_a_slow_resend_only_at_max_staleness(monkeypatch, max_stale
         await set_paused(simulation, False)
 
     run_scenario(scenario, max_staleness)
+
+
+def throttle_uploads(monkeypatch, site, seconds_per_chunk):
+    """Have `site` send one chunk in each `seconds_per_chunk`, over all of its streams."""
+    upload, lock = SimulatedNetwork.upload, asyncio.Lock()
+
+    async def delay_frames(frames):
+        async for frame in frames:
+            async with lock:
+                await asyncio.sleep(seconds_per_chunk)
+            yield frame
+
+    def upload_slowly(network, address, endpoint, request, frames, timeout):
+        if endpoint is sites.STAGE_CHUNKS and request.site == site:
+            frames = delay_frames(frames)
+        return upload(network, address, endpoint, request, frames, timeout)
+
+    monkeypatch.setattr(SimulatedNetwork, "upload", upload_slowly)
+
+
+async def measure_close(simulation, number):
+    """Return the sites that round `number` counts, and the seconds that its close takes."""
+    started_at = simulation.scheduler.now
+    record = await close_round(simulation, number)
+    return record.ledger.updates_by_site, simulation.scheduler.now - started_at
+
+
+@pytest.mark.parametrize("has_failed_commit", [False, True])
+def test_round_awaits_a_progressing_resend_beyond_its_duration(monkeypatch, has_failed_commit):
+    async def scenario(simulation):
+        def fail_first_vote(step, *_):
+            if step == replicas.VOTE.path and not vote_times:
+                vote_times.append(simulation.scheduler.now)
+                for replica in simulation.cluster.replicas:
+                    simulation.injector.fill_disk(replica, 40)
+
+        number, vote_times = await accept_all_sites(simulation), []
+        if has_failed_commit:
+            simulation.cluster.fabric.step_observers.append(fail_first_vote)
+        with monkeypatch.context() as patch:
+            throttle_uploads(patch, "site-0", 2.5)  # it has 10 chunks
+            await void_all_groups(simulation)
+
+            counted_sites, seconds = await measure_close(simulation, number)
+
+        assert "site-0" in counted_sites
+        assert seconds > 2 * MIN_EXTENSION_SECONDS
+        await set_paused(simulation, False)
+
+    options = {"allowed_regions": {"site-0": ("us",)}, "duration_seconds": MIN_EXTENSION_SECONDS}
+    run_scenario(scenario, max_staleness=0, **options)
+
+
+def test_round_awaits_a_site_that_reaches_no_worker_for_one_duration():
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        block_links(simulation, [simulation.workload.sites[3].node], simulation.cluster.workers)
+        await void_all_groups(simulation)
+
+        _, seconds = await measure_close(simulation, number)
+
+        assert seconds < 2 * DURATION_SECONDS
+        simulation.region_injector.heal_region("us")
+        await set_paused(simulation, False)
+
+    run_scenario(scenario, max_staleness=0)
+
+
+def test_site_that_trickles_its_resend_delays_the_round_by_a_bounded_time(monkeypatch):
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        with monkeypatch.context() as patch:
+            throttle_uploads(patch, "site-0", 9)
+            await void_all_groups(simulation)
+
+            counted_sites, seconds = await measure_close(simulation, number)
+
+        assert "site-0" not in counted_sites
+        assert 0 < seconds / MIN_EXTENSION_SECONDS - MIN_RESEND_DURATION_COUNT < 2
+        await set_paused(simulation, False)
+
+    run_scenario(scenario, max_staleness=0, duration_seconds=MIN_EXTENSION_SECONDS)
 
 
 def test_finish_does_not_await_the_deadline_for_a_deferred_update(monkeypatch):

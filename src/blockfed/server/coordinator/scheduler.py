@@ -29,8 +29,10 @@ from blockfed.server.coordinator.rounds.extension import commit_extension
 from blockfed.server.coordinator.rounds.prefetch import CandidatePrefetcher
 from blockfed.server.coordinator.rounds.reachability import monitor_silent_groups
 from blockfed.server.coordinator.rounds.reduction import Reducer
+from blockfed.server.coordinator.rules.acceptances import Acceptance
 from blockfed.server.coordinator.rules.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.rules.seal import RoundSnapshot, seal_round
+from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.state.stopping import is_transition_due
 from blockfed.server.coordinator.voiding import list_revoked_sites, refuse_revoked_sites
 from blockfed.server.coordinator.workers.group import WorkerGroup
@@ -39,6 +41,7 @@ from blockfed.transport.leader import Backoff
 
 REGION_CHECK_SECONDS = 10
 REGION_RETRY_SECONDS = 2  # a replica without a known region blocks restricted, unmasked updates
+MIN_RESEND_DURATION_COUNT = 4  # at a low `max_staleness`; the link to another region is slower
 
 logger = logging.getLogger(__name__)
 
@@ -273,21 +276,32 @@ class RoundScheduler:
                     return True
         return False
 
-    def _has_required_resend(self, now: float) -> bool:
+    def _has_required_resend(self, now: float, waited_seconds: float) -> bool:
         """Return whether a voided update that must count in the open round is being resent.
 
         It must if it would be stale in the next round, or if a deferral has voided its group.
+        The round waits one duration for it, and in the first case longer while it progresses.
         """
         context, open_round = self._context, self._context.state_store.round
         timeout = context.federation.cluster.upload_stall_seconds
         settings = context.state_store.state.settings
+        duration_count = waited_seconds / settings.rounds.duration_seconds
+        # Its first upload took at most S + 1 rounds.
+        if duration_count >= max(settings.rounds.max_staleness + 1, MIN_RESEND_DURATION_COUNT):
+            return False
+
+        def is_required(upload: PendingUpload, acceptance: Acceptance) -> bool:
+            if open_round.can_wait(acceptance.update.base_version, settings):
+                is_current = acceptance.round_number == open_round.number
+                return duration_count < 1 and is_current and bool(open_round.deferred_sites)
+            queue = context.updates.queues[upload.group_name]
+            return duration_count < 1 or queue.is_progressing(upload, now, timeout)
+
         return any(
             update.upload
             and now - update.upload.active_at < timeout
-            and (
-                (open_round.deferred_sites and acceptance.round_number == open_round.number)
-                or not open_round.can_wait(acceptance.update.base_version, settings)
-            )
+            and is_required(update.upload, acceptance)
+            and context.state_store.is_acceptance_pending(acceptance)
             and not (
                 open_round.is_deferred(update.site) or context.schedule.is_excused(update.site)
             )

@@ -73,12 +73,12 @@ class Schedule:
         is_paused: bool,
         is_complete: bool,
         has_returning_member: bool = False,
-        has_required_resend: Callable[[], bool] = lambda: False,
+        has_required_resend: Callable[[float], bool] = lambda _: False,
     ) -> float | None:
         """Return the time by which an upload must be complete, or None while the round is open.
 
         `has_returning_member` extends it for up to a duration: a sealed update has no later round.
-        So does `has_required_resend`, which is called only if the round would close otherwise.
+        `has_required_resend` gets the seconds waited so far, if the round would close otherwise.
         """
         is_due = self.is_close_requested or (
             not is_paused and (is_complete or now >= self.deadline)
@@ -92,9 +92,8 @@ class Schedule:
                 for site, until in self._awaited_until.items()
             )
             start = self.due_at if self._member_wait_start is None else self._member_wait_start
-            if not is_extended and now < start + self._duration_seconds:
-                is_extended = has_returning_member or has_required_resend()
-            self._cutoff = None if is_extended else now
+            is_extended |= has_returning_member and now < start + self._duration_seconds
+            self._cutoff = None if is_extended or has_required_resend(now - start) else now
         return self._cutoff
 
     def has_all_sites(self, sites: Collection[str], accepted_sites: Collection[str]) -> bool:

@@ -123,6 +123,7 @@ class UploadQueue:
         self.changed: dict[PendingUpload, None] = {}  # since the last admission
         self.is_blocked = False  # the last admission left an upload waiting
         self.min_batch_delay_seconds = 0.0
+        self.progressed_at = 0.0  # the last progress of any upload
         self._compactions: dict[CompactedUploads, None] = {}
         self._excluded_ids: dict[str, str] = {}  # by site: an update ID
 
@@ -158,7 +159,12 @@ class UploadQueue:
     def record_progress(self, upload_ids: Iterable[SequenceId], now: float) -> None:
         for upload_id in upload_ids:
             if upload := self.by_upload_id.get(upload_id):
-                upload.active_at = upload.progressed_at = now
+                upload.active_at = upload.progressed_at = self.progressed_at = now
+
+    def is_progressing(self, upload: PendingUpload, now: float, timeout: float) -> bool:
+        """Return whether `upload` is complete, receives data, or queues behind one that does."""
+        progressed_at = upload.progressed_at if upload.grant else self.progressed_at
+        return upload.completion is not None or now - progressed_at < timeout
 
     def list_complete_uploads(self, max_count: int | None = None) -> list[PendingUpload]:
         """Return the oldest uploads that a batch can take: none of an incomplete compaction."""
