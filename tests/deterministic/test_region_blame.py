@@ -68,7 +68,7 @@ def test_group_whose_only_machine_has_no_route_is_suspended_although_it_has_more
     assert run_scenario(scenario, worker_locations=REGIONS).counts["voided_rounds"] > 0
 
 
-def list_uncounted_sites(allowed_regions, exiting_region=None, **options):
+def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=(), **options):
     """Return the sites whose updates become stale while us and eu cannot exchange sums."""
     uncounted_sites = []
 
@@ -77,6 +77,10 @@ def list_uncounted_sites(allowed_regions, exiting_region=None, **options):
         number = await accept_all_sites(simulation)
         updates = list(get_context(simulation).state_store.round.updates.values())
         await exit_sites(simulation, programs := list_sites(simulation, exiting_region))
+        for site in simulation.workload.sites:
+            if site.name in crashing_sites:
+                site.node.crash()
+                programs.append(site)
         simulation.auditor.faulty_regions.update(("us", "eu"))
         block_links(simulation, list_workers(simulation, "us"), list_workers(simulation, "eu"))
 
@@ -102,9 +106,22 @@ def test_cut_link_suspends_the_group_whose_updates_can_be_resent_elsewhere(locat
 
 
 def test_cut_link_spares_the_persisted_updates_of_more_exited_sites():
-    sites = list_uncounted_sites({"site-2": ("eu",)}, "us", worker_locations=REGIONS)
+    assert list_uncounted_sites({"site-2": ("eu",)}, "us", worker_locations=REGIONS) == []
 
-    assert set(sites) <= {"site-2"}
+
+@pytest.mark.parametrize(
+    "locations", [WORKER_REGIONS, REGIONS], ids=["several machines", "one machine each"]
+)
+def test_restricted_updates_at_both_ends_of_a_cut_link_count(locations):
+    allowed_regions = {"site-2": ("eu",), "site-3": ("us",)}
+
+    assert list_uncounted_sites(allowed_regions, worker_locations=locations) == []
+
+
+def test_cut_link_spares_the_crashed_sites_of_the_larger_end():
+    options = {"worker_locations": REGIONS, "crashing_sites": ("site-3", "site-4")}
+
+    assert list_uncounted_sites({"site-2": ("eu",)}, **options) == []
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -136,7 +136,7 @@ class Reducer:
                 )
         except RequestError as error:
             if isinstance(error, RemoteTransferError):
-                self._links.record_failure(error, context.state_store.round)
+                self._links.record_failure(error, context.state_store.round, sealed.settings)
             for other in others if error.code is ErrorCode.MISSING_STATE else ():
                 other.group.is_assignment_valid = False  # the missing sum may be that group's
             raise
