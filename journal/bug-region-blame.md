@@ -28,7 +28,4 @@ The end with fewer updates was suspended, and its restricted update became stale
 Now the end with fewer updates that cannot be resent elsewhere is suspended. A first rule counted only restricted updates, and in a run of real processes lost
 three exited sites' persisted updates to save one, so those count too. **Cost:** more sites may resend.
 
-**Open.** If both ends have such updates, as in the original case, one side's can become stale. That needs a relay of sums through the third region, which was not attempted.
-
-**Open.** A restricted update that was voided before a commit's first attempt cannot join a second attempt, so at `max_staleness` it becomes stale.
-Accepting it would let another region subtract the two attempts' sums, which `tests/deterministic/test_region_retries.py` shows. Both have tests in `tests/known_issues/test_regions.py`.
+[Taking turns](bug-cut-link-turns.md) has since replaced that rule.

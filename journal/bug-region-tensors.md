@@ -37,4 +37,22 @@ Restricted sites no longer spread over subgroups. If both sides are at `max_stal
 Four later runs of 12 sites under faults had nine such holds in 246 versions. In each, the block's parameters had at most K contributors, so the others could not have
 advanced them. In one, the policies shared only a region that was down. In two, the others could have advanced the block's buffers alone.
 
-**Test.** `tests/coordinator/test_tensor_residency.py` and `tests/deterministic/test_region_conflicts.py`. The remaining hold is in `tests/known_issues/test_regions.py`.
+## The remaining holds
+
+Three rules for two sides at `max_staleness` were built as prototypes, and ran ten rounds of the deterministic simulation with S = 0 and 7 sites.
+The first federation has one conflict in each round. In the second, both regions have K restricted sites, so no round ends with a conflict.
+
+| Rule | Holds, and lost updates, with the conflict | Lost updates without it |
+|---|---|---|
+| **Hold the block** | 10, 0 | 0 |
+| Defer one side anyway | 0, 10, all of them accepted | 0 |
+| Refuse the later update in its batch | 4, 6 | 6 |
+| Keep the later update out of batches while it conflicts | 7, 3 | 0 |
+
+The last two still hold the block if two groups fold at once. That race can be closed, but neither rule knows whether the region's other sites will arrive. So one refuses updates that count today,
+and the other blocks `submit_update` until the deadline, and keeps staging memory that those other sites need. Deferring ends an accepted update in all of its blocks, to save one block's round.
+
+If each side is another block's K-th contributor, no rule advances all three blocks: the two sides cannot share a round, and an update counts in all of its blocks or in none.
+The block that is held then has fewer than K contributors without the deferred side, so its other sites could not have advanced it.
+
+**Test.** `tests/coordinator/test_tensor_residency.py` and `tests/deterministic/test_region_conflicts.py`. The remaining holds are in `tests/known_issues/test_regions.py`.

@@ -19,6 +19,6 @@ These rules need no void, or no wait, and were rejected on paper:
 
 A site can be deferred in consecutive rounds, if the other side keeps more blocks at K or has an older base. It is never deferred at `max_staleness`.
 
-**Cost.** A round with a deferral, or with a voided update at `max_staleness`, can last one more duration. A resend that takes longer still misses it.
+**Cost.** A round with a deferral, or with a voided update at `max_staleness`, can last one more duration. A resend at `max_staleness` that takes longer is [awaited while it progresses](bug-resend-beyond-duration.md).
 
 **Test.** `tests/deterministic/test_voided_resends.py` and `tests/coordinator/test_tensor_residency.py`.

@@ -68,7 +68,9 @@ def test_group_whose_only_machine_has_no_route_is_suspended_although_it_has_more
     assert run_scenario(scenario, worker_locations=REGIONS).counts["voided_rounds"] > 0
 
 
-def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=(), **options):
+def list_uncounted_sites(
+    allowed_regions, exiting_region=None, crashing_sites=(), max_staleness=3, **options
+):
     """Return the sites whose updates become stale while us and eu cannot exchange sums."""
     uncounted_sites = []
 
@@ -85,7 +87,7 @@ def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=()
         block_links(simulation, list_workers(simulation, "us"), list_workers(simulation, "eu"))
 
         await set_paused(simulation, False)
-        for offset in range(create_region_config().settings.rounds.max_staleness + 1):
+        for offset in range(max_staleness + 1):
             await wait_for_record(simulation, number + offset)
 
         counted_ids = list_counted_ids(simulation)
@@ -94,7 +96,13 @@ def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=()
             site.node.start()
         simulation.region_injector.heal_region("eu")
 
-    run_scenario(scenario, allowed_regions=allowed_regions, **options)
+    config = create_region_config(allowed_regions=allowed_regions, **options)
+    rounds = config.settings.rounds.replace(max_staleness=max_staleness)
+    probe = config.probe.replace(max_staleness=max_staleness)
+    config = replace(config, settings=config.settings.replace(rounds=rounds), probe=probe)
+    result = run_with_regions(0, config, scenario)
+    if result.failures:
+        pytest.fail(result.format_report())
     return uncounted_sites
 
 
@@ -109,13 +117,14 @@ def test_cut_link_spares_the_persisted_updates_of_more_exited_sites():
     assert list_uncounted_sites({"site-2": ("eu",)}, "us", worker_locations=REGIONS) == []
 
 
+@pytest.mark.parametrize("max_staleness", [1, 3])
 @pytest.mark.parametrize(
     "locations", [WORKER_REGIONS, REGIONS], ids=["several machines", "one machine each"]
 )
-def test_restricted_updates_at_both_ends_of_a_cut_link_count(locations):
-    allowed_regions = {"site-2": ("eu",), "site-3": ("us",)}
+def test_restricted_updates_at_both_ends_of_a_cut_link_count(locations, max_staleness):
+    options = {"worker_locations": locations, "max_staleness": max_staleness}
 
-    assert list_uncounted_sites(allowed_regions, worker_locations=locations) == []
+    assert list_uncounted_sites({"site-2": ("eu",), "site-3": ("us",)}, **options) == []
 
 
 def test_cut_link_spares_the_crashed_sites_of_the_larger_end():

@@ -8,9 +8,14 @@ import numpy as np
 import pytest
 
 from blockfed import Client
+from blockfed.model.config import parse_config
+from blockfed.model.layout import Layout
+from blockfed.model.schema import TensorHeader, build_schema
 from blockfed.protocol import replicas, sites, workers
+from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.updates import submission
 from blockfed.testing import LocalCluster
+from tests.coordinator.test_tensor_residency import seal_updates
 from tests.deterministic import test_voided_resends as resends
 from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_accepted_updates import close_round
@@ -101,7 +106,23 @@ def test_conflicting_updates_that_cannot_wait_hold_no_block(monkeypatch):
     assert "region_policy" not in hold_reasons
 
 
-def test_voided_update_at_max_staleness_counts_after_a_resend_longer_than_a_round(monkeypatch):
+def test_conflicting_updates_that_other_blocks_need_hold_no_block():
+    config = CONFIG + "".join(f'[[blocks]]\nname = "{n}"\ntensors = ["{n}"]\n' for n in REGIONS[:2])
+    headers = dict.fromkeys(["trunk", "us", "eu"], TensorHeader(dtype="F32", shape=(8,)))
+    blocks_by_site = {f"asia-{index}": ["trunk", "us", "eu"] for index in range(2)}
+    blocks_by_site |= {"asia-2": ["trunk"], "us-0!": ["trunk", "us"], "eu-0!": ["trunk", "eu"]}
+    options = {"layout": Layout(build_schema(parse_config(config), headers))}
+    options["blocks_by_site"] = blocks_by_site
+
+    deferred_sites = select_deferred_sites(
+        seal_updates(" ".join(blocks_by_site), **options), REGIONS
+    )
+    sealed = seal_updates(" ".join(blocks_by_site.keys() - deferred_sites), **options)
+
+    assert sealed.parameter_weights.keys() == headers.keys()
+
+
+def test_voided_update_at_max_staleness_counts_after_a_stall_longer_than_a_round(monkeypatch):
     counted_sites = set()
 
     async def scenario(simulation):
@@ -135,13 +156,19 @@ def test_persisted_update_counts_although_its_region_stays_lost():
     assert not uncounted_ids
 
 
-def test_restricted_updates_at_both_ends_of_a_cut_link_count():
+def test_restricted_updates_at_max_staleness_at_both_ends_of_a_cut_link_count():
     allowed_regions = {"site-2": ("eu",), "site-3": ("us",)}
 
-    assert list_uncounted_sites(allowed_regions, worker_locations=REGIONS) == []
+    assert list_uncounted_sites(allowed_regions, max_staleness=0, worker_locations=REGIONS) == []
 
 
-def test_restricted_resend_at_max_staleness_counts_after_a_failed_commit():
+def test_crashed_site_at_the_suspended_end_of_a_cut_link_counts():
+    options = {"worker_locations": REGIONS, "crashing_sites": ("site-5",)}
+
+    assert list_uncounted_sites({"site-2": ("eu",)}, **options) == []
+
+
+def test_restricted_site_that_returns_after_a_failed_commit_counts_at_max_staleness():
     counted_sites = set()
 
     async def scenario(simulation):
