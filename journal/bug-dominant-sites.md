@@ -67,6 +67,17 @@ A limit of 0 gains one round once, but loses sites that take two rounds for an u
 That test also had two sites with `min_contributors` 5, of which one missed two rounds: the other is then refused, and the first holds the block a third time. That stays open.
 Judging every site's policy would again refuse sites that have held nothing.
 
+Judging absent sites widens P7 and its checker beyond those of 0.4.0. A last attempt to narrow it required more dominant sites first. No count is best in every row, so the rule is unchanged:
+
+| Dominant sites after which absent ones are judged | **2** | 3 | Never |
+|---|---|---|---|
+| 12 large sites in turn | 8 | 6 | 1 |
+| The same, with one empty round after each | 4 | 3 | 0 |
+| After holds by two sites, three large sites replace all members | 20 | 22 | 22 |
+| The same after three rounds of large sites in turn | 22 | 19 | 21 |
+
+Refusing an absent site only once K small members are accepted would separate the rows, but a large site that uploads first would then always hold the block.
+
 **Cost.** The record of a withheld block has a share for each site. Sites can still dominate in turn below feature level 5, or beside fewer than K others.
 The refusal of a site that has held the block can last for 13 rounds if the others have left or are refused too. A large site that joins after holds by a single site holds the block once, as in 0.4.0.
 

@@ -105,6 +105,9 @@ An honest site with over 90% of a block's examples, and no more
 steps than the others, is limited to 90% unless `max_count_ratio` is raised. A count that is inflated together with its steps keeps its weight up to the refusal.
 
 **Still open.** A true fault in a block's first round holds it once: no earlier sample exists, and the update is accepted and folded before the others arrive.
+The first update of a round may be the faulty one, and a model whose first honest update has those values exists: only the later updates separate them.
+So each remedy breaks a rule. Judging by the updates so far depends on the order of arrival, and a void at the close ends an accepted update.
+A fixed bound, or the base's own buffers as a reference, would stop a count of 10^12 and a variance of 10^30, but no 1,000-fold fault: unnormalized inputs give an honest variance of 10^6 beside the initial 1.
 A restart is refused for one round, and an inflated count without steps gets 200 medians.
 A 1,000-fold fault at a site with 30 times the steps passes, as in 0.4.0: honest sites with 100 times the steps reach 1,195 medians, and a refused fault becomes its site's sample.
 

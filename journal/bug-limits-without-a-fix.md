@@ -22,7 +22,6 @@
 
 | Bug | Test in | Options |
 |---|---|---|
-| A site of an older release narrows a masked sum of small values. | `test_masked_sums.py` | [No server can undo its rounding](masked-precision.md), so only refusing those releases would end it. |
 | Without `resume_progress`, steps outside an optimizer replace held training. | `test_training_loops.py` | [An error instead](bug-replaced-training.md) ended three programs that send a right update. |
 | A held block's steps between its oldest and its last round expire early. | The same | [A copy for each round](bug-expiry-of-newest-steps.md) |
 | SIGTERM during a validation that [swaps weights](bug-swap-at-an-exit.md) drops the steps since the snapshot. | The same | Only a copy at every step would replace `copy_progress`. |

@@ -20,7 +20,10 @@ An independent test of the connectors, by a model, found two files that 0.4.0 ha
 so the column of physicians was sent. A second row that alone has the names in its columns is now an error. Refusing every such row would refuse a column `edema` with the value `edema`,
 and requiring a heading in each column would refuse the index column that pandas writes. A further test found that one label `Hernia` beside a column `Hernia` is refused too.
 Requiring that row to have more cells than the first, or as many and no number, was undone: a wide title, or a heading such as `2023`, then sent the wrong column again.
-The two files have the same form, so that refusal stays. Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
+The two rows have the same form, but the rows above them do not: the row is now data if three rows above it recur below it, with the same kinds of cells and the same texts in the named columns.
+Among a table's first three rows, or beside a named column of unique texts, nothing separates the two readings, and the refusal stays. Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
+
+Letting the other columns decide `1.504` was not built: a column of codes such as `250.00` would then make a German count 1,000 times too low, without a message.
 
 **Cost.** A column in which every fraction has three decimals is refused, unless the delimiter is a comma. Empty rows that a spreadsheet leaves below the data
 count as missing values; a warning gives their number.

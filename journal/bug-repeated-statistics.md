@@ -32,6 +32,6 @@ The proof now uses the count of present values, which the old cells bound. Suppr
 
 **Cost.** Up to about 45 KB for each stored summary. If two categories share a bucket, 1 pair in 4,096, moves between them are not seen, and the old summary stays.
 A summary of release 0.4.0 has no hashes, so without that proof it stays until 11 values change after the upgrade. A histogram with a small bin keeps its edges until 11 values change.
-A column that is reported as a category and then as a number is not recognized; equal hashes would keep a mistaken `--category` for good. Two summaries that differ by 11 values can still differ by 1 in a cell.
+[Other names and types](bug-statistics-under-another-name.md) have further rules. Two summaries that differ by 11 values can still differ by 1 in a cell.
 
 **Tests.** `tests/privacy/test_repeated_statistics.py`, and the last three of `tests/privacy/test_small_cells.py`.

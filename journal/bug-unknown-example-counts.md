@@ -10,7 +10,7 @@
 **Fix.** With a minimum above 1, a block or metric is sent only if its own count is known and reaches it.
 
 - A loop computes each declared block's count from the steps in that block's progress, by its modalities and labels. A missing count is 0. The update is then kept like a held one.
-- A trainer's estimate counts by half, or as far as it is certain: the drawn rows, less all rows of the data set that lack the key. So does the declared share of a label that no step counts.
+- A trainer's estimate counted by half ([now by a bound](bug-estimates-of-sorted-rows.md)), or as far as it is certain: the drawn rows, less all rows of the data set that lack the key. So does the declared share of a label that no step counts.
 - A set-up that gives no count raises: a sampler that may omit a modality before training, and a loop without counts after its first snapshot, which the exit saves.
 - `Client` refuses a block whose `trained_counts` are 0, also in a stored update.
 - Only `finish_step(metrics, example_count=...)` states a metric's count. The attribution of logged values to steps is deleted, which also covers Hugging Face's `eval_loss`.
@@ -28,6 +28,6 @@ Raising for an estimate: Hugging Face's callback sees no batch, so such a site c
 **Cost.** None at the default policy. With a minimum, a trainer's callback sends no training metric, with a warning, and a continuous loop without counts raises.
 If some rows lack a modality and there is no `count_examples`, an update needs twice the minimum.
 
-**What remains.** An estimate can pass for a block of fewer examples: rarely with shuffled rows, and regularly with sorted ones. The counts that a program states are trusted. If the minimum is raised after an update was stored, the resend has only the declaration's counts, which include estimates and lack labels.
+**What remained,** estimates and stored updates, has [its own file](bug-estimates-of-sorted-rows.md). The counts that a program states are trusted.
 
 **Tests.** `test_known_counts.py` and `test_step_metrics.py` in `tests/torch_adapter/`.

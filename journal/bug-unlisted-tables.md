@@ -18,7 +18,14 @@ A second test, by a model, found that a table of codes in a block of codes and r
 only the blocks with all of its modalities. It also found that `model extend` advised `has_tokens` for an existing modality, whose running settings it uses instead; it now advises `has_table`.
 A third test, by a model, found that this printed `[has_table]` once for each modality, which is invalid TOML. The error now ends with one set of statements, grouped by table.
 
-**Cost.** A configuration of a large model without a table needs one statement. A wrong statement, a second table of one modality, a vector with one weight for each word, and an unrecognized table in
-`model.constants` below small layers are still not found.
+**Unmatched axes.** A second table of one modality, a vector with a weight for each word, and a constant table below small layers passed at first, because every text encoder has further large matrices.
+But their axes are widths, which another matrix or a bias has too, and a vocabulary is not. So `init` also asks about a large axis without such a match: in a trained tensor of an input that has tokens,
+and in a constant matrix of an input without a statement. It asks about none of 26 architectures of Transformers at their default sizes, such as BERT, GPT-2, Llama, T5 and CLIP, one of them with LoRA.
+Of four small text models, it asks about one: the head over a bidirectional LSTM. Two tests had an unlisted second table, and now make the statement.
+
+**Cost.** A configuration of a large model without a table needs one statement, and so does a layer over concatenated features in a text encoder.
+
+**Still open.** A wrong statement; a second or constant table whose vocabulary has the size of another matrix's axis; a table in a private block; and a vector in a modality that is not known to have tokens.
+A model that is one flat vector, as the NumPy client's often is, has that same shape, and no table.
 
 **Test.** `tests/privacy/test_unlisted_tables.py`.
