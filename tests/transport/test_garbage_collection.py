@@ -36,6 +36,38 @@ is_idle.set()
 assert is_collected.wait(30), "a frozen cycle was never collected"
 """
 
+# Prints the most objects that an automatic collection examined, and those of the full one.
+SINGLE_PASS_PROGRAM = """
+import gc, threading, weakref
+from blockfed.transport import garbage_collection
+
+class Node:
+    pass
+
+def count_examined_objects(phase, info):
+    if phase == "start":
+        generations = range(info["generation"] + 1)
+        examined_counts.append(sum(len(gc.get_objects(index)) for index in generations))
+
+is_idle, is_collected, examined_counts = threading.Event(), threading.Event(), []
+initial_objects = [[] for _ in range(100_000)]
+gc.freeze()
+garbage_collection.MIN_INTERVAL_SECONDS = 0.01
+garbage_collection._wait_until_idle = lambda timeout: is_idle.wait()
+garbage_collection.defer_full_collections(is_single_pass=True)
+gc.callbacks.append(count_examined_objects)
+node = Node()
+node.cycle = node
+weakref.finalize(node, is_collected.set)
+live_objects = [[] for _ in range(2_000_000)]
+del node, live_objects
+
+automatic_count = max(examined_counts)
+is_idle.set()
+assert is_collected.wait(30), "a surviving cycle was never collected"
+print(automatic_count, examined_counts[-1])
+"""
+
 # The clock advances only in `sleep`, and each collection takes `sys.argv[1]` CPU seconds.
 INTERVAL_PROGRAM = """
 import gc, itertools, sys, threading, types
@@ -111,3 +143,12 @@ def test_server_frees_a_closed_connection_without_a_collection(tmp_path, monkeyp
         asyncio.run(run())
     finally:
         gc.enable()
+
+
+def test_replica_collects_survivors_without_examining_the_imported_modules():
+    """A pause for the modules' 100,000 objects can outlast the leader timeout in an overload."""
+    output = subprocess.check_output([sys.executable, "-c", SINGLE_PASS_PROGRAM], text=True)
+
+    automatic_count, full_count = map(int, output.split())
+    assert automatic_count < 1.1 * 120_000, "an automatic collection examined survivors again"
+    assert full_count < 1000, "the full collection examined the initial objects"

@@ -14,7 +14,8 @@ OLDEST_GENERATION = 2
 # Most requests then end before a collection examines them. Full ones keep about their default rate.
 THRESHOLDS = (20_000, 1, 1)
 # For a process whose cycles hold no payload: pauses are as long, but examine each object only once.
-SINGLE_PASS_THRESHOLD = 120_000
+# Survivors stay in generation 1, which is never due, so the imported modules can stay frozen.
+SINGLE_PASS_THRESHOLDS = (120_000, 2**31 - 1)
 SAMPLE_SECONDS = 1
 MAX_IDLE_CPU_FRACTION = 0.3
 MIN_INTERVAL_SECONDS = 10
@@ -28,35 +29,45 @@ MAX_LONG_PAUSE_DELAY_SECONDS = 3600
 
 @cache
 def defer_full_collections(is_single_pass: bool = False) -> None:
-    """Freeze the survivors of each automatic collection, and examine them again when idle."""
-    has_frozen_objects = False
+    """Exempt the survivors of automatic collections, and examine them again when idle.
 
-    def freeze_survivors(phase: str, info: dict[str, int]) -> None:
-        nonlocal has_frozen_objects
+    With `is_single_pass`, no collection examines the objects that exist at this call.
+    """
+    has_survivors = False
+    initial_block_count = sys.getallocatedblocks() if is_single_pass else 0
+
+    def count_blocks() -> int:
+        return max(sys.getallocatedblocks() - initial_block_count, 1)  # 0 with PYTHONMALLOC=malloc
+
+    def defer_survivors(phase: str, info: dict[str, int]) -> None:
+        nonlocal has_survivors
         if phase == "stop" and (is_single_pass or info["generation"] == OLDEST_GENERATION):
-            gc.freeze()
-            has_frozen_objects = True
+            has_survivors = True
+            if not is_single_pass:
+                gc.freeze()
 
-    def collect_frozen_objects() -> None:
-        nonlocal has_frozen_objects
+    def collect_survivors() -> None:
+        nonlocal has_survivors
         collected_at, seconds_per_block = time.monotonic(), 0.0
         while True:
             time.sleep(MIN_INTERVAL_SECONDS)
-            pause_seconds = seconds_per_block * sys.getallocatedblocks()
+            pause_seconds = seconds_per_block * count_blocks()
             interval_seconds = min(pause_seconds / MAX_PAUSE_FRACTION, MAX_INTERVAL_SECONDS)
-            if has_frozen_objects and time.monotonic() - collected_at >= interval_seconds:
+            if has_survivors and time.monotonic() - collected_at >= interval_seconds:
                 is_short = pause_seconds <= MAX_BUSY_PAUSE_SECONDS
                 _wait_until_idle(MAX_DELAY_SECONDS if is_short else MAX_LONG_PAUSE_DELAY_SECONDS)
                 started_at = time.thread_time()
-                gc.unfreeze()
+                if not is_single_pass:
+                    gc.unfreeze()
                 gc.collect()
-                has_frozen_objects, collected_at = False, time.monotonic()
-                block_count = max(sys.getallocatedblocks(), 1)  # 0 with PYTHONMALLOC=malloc
-                seconds_per_block = (time.thread_time() - started_at) / block_count
+                has_survivors, collected_at = False, time.monotonic()
+                seconds_per_block = (time.thread_time() - started_at) / count_blocks()
 
-    gc.set_threshold(*((SINGLE_PASS_THRESHOLD,) if is_single_pass else THRESHOLDS))
-    gc.callbacks.append(freeze_survivors)
-    threading.Thread(target=collect_frozen_objects, name="collector", daemon=True).start()
+    if is_single_pass:
+        gc.freeze()
+    gc.set_threshold(*(SINGLE_PASS_THRESHOLDS if is_single_pass else THRESHOLDS))
+    gc.callbacks.append(defer_survivors)
+    threading.Thread(target=collect_survivors, name="collector", daemon=True).start()
 
 
 def _wait_until_idle(timeout: float) -> None:
