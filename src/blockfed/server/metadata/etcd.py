@@ -9,12 +9,13 @@ from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import NoReturn, Self, TypeVar
 
-from blockfed.concurrency import get_monotonic_time, run_until_first
+from blockfed.concurrency import cancel_tasks, get_monotonic_time, run_until_first
 from blockfed.server.metadata.binary import can_diverge, parse_version
 from blockfed.server.metadata.gateway import EtcdGateway, ReplyTooLargeError, create_session
 from blockfed.server.metadata.messages import (
     RangeReply,
     RangeRequest,
+    StatusReply,
     TransactionReply,
     build_key_request,
     build_logged_read_request,
@@ -69,12 +70,14 @@ class EtcdStore:
         self._alarm_check_time = -math.inf
         self._failed_at = -math.inf
         self._raft_leader_id = 0  # as of the last status
+        self._status_tasks: dict[str, asyncio.Task[StatusReply]] = {}  # the latest, by endpoint
 
     async def __aenter__(self) -> Self:
         self._session = create_session(self._credentials_directory)
         return self
 
     async def __aexit__(self, *exception_info: object) -> None:
+        await cancel_tasks(self._status_tasks.values())
         await self._session.close()
 
     async def get(self, key: str) -> bytes | None:
@@ -158,16 +161,29 @@ class EtcdStore:
         while self._raft_leader_id == leader_id:
             await asyncio.sleep(ELECTION_CHECK_INTERVAL_SECONDS)
             with contextlib.suppress(StoreUnavailableError):
-                self._raft_leader_id = (await gateway.get_status()).leader_id
+                self._raft_leader_id = (await self._get_shared_status(gateway)).leader_id
             leader_id = leader_id or self._raft_leader_id
         raise StoreUnavailableError(f"{gateway.url}: etcd's leader changed during the request")
+
+    async def _get_shared_status(self, gateway: EtcdGateway) -> StatusReply:
+        """Concurrent callers share one request, which their cancellation does not end.
+
+        A further request needs a new connection, and a cancelled one closes its own. In an
+        overload, those TLS handshakes would delay the leader's renewal for seconds.
+        """
+        task = self._status_tasks.get(gateway.url)
+        if task is None or task.done():
+            task = self._status_tasks[gateway.url] = asyncio.create_task(gateway.get_status())
+            task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        await asyncio.wait([task])
+        return task.result()
 
     async def _check_corruption_alarm(self, gateway: EtcdGateway) -> None:
         """Under this alarm etcd refuses writes, but still serves reads from diverged members."""
         now = get_monotonic_time()
         if now - self._alarm_check_time < ALARM_CHECK_INTERVAL_SECONDS:
             return
-        status = await gateway.get_status()
+        status = await self._get_shared_status(gateway)
         self._raft_leader_id = status.leader_id
         if self._is_external:
             self._check_release(gateway, status.version)
