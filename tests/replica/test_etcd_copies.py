@@ -99,7 +99,7 @@ def test_restore_names_the_superseded_actions(run_replica, tmp_path, caplog, key
     values = {"actions/6/1": encode_action(1, "version pin")}
     run_replica(values | {"actions/6/2": encode_action(2, "version name")}, 5)
     for _ in range(2):
-        run_replica({key: encode_action(1, "revocations repeat")}, 5)
+        run_replica({key: encode_action(1, "version unpin")}, 5)
     caplog.clear()
     ledger = SimpleNamespace(actions=(), action_count=1)
     restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
@@ -107,7 +107,8 @@ def test_restore_names_the_superseded_actions(run_replica, tmp_path, caplog, key
     actions = read_pending_actions(tmp_path, restored, ())
 
     assert "version name" not in [action.command for action in actions]
-    assert "['version pin', 'version name'] are not restored" in caplog.text
+    for command in ("version pin", "version name"):
+        assert f"`{command}` by a at 1970-01-01T00:00:10+00:00 is not restored" in caplog.text
 
 
 def test_commit_that_the_replica_has_not_seen_supersedes_nothing(run_replica, caplog):
@@ -139,28 +140,69 @@ def test_restore_repeats_no_lost_action_after_a_newer_one(
     assert ("version name" in caplog.text) == (created_at == 20)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md: their order is unknown")
-def test_restore_repeats_a_lost_action_that_no_newer_one_contradicts(run_replica, tmp_path):
-    for command in ("version name", "revocations repeat"):
-        action = Action(sequence=0, created_at=10, actor="a", command=command, arguments={})
-        run_replica({"actions/6/0": action.encode()}, 5)
-    ledger = SimpleNamespace(actions=(), action_count=0)
-    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
-
-    assert "version name" in [x.command for x in read_pending_actions(tmp_path, restored, ())]
+def build_action(command, created_at, sequence=0, **arguments):
+    fields = {"created_at": created_at, "actor": "a", "arguments": arguments}
+    return Action(sequence=sequence, command=command, **fields)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_restore_does_not_name_a_superseded_action_that_the_backup_has(
-    run_replica, tmp_path, caplog
-):
-    first = Action(sequence=0, created_at=10, actor="a", command="version name", arguments={})
-    for action in (first, first.replace(created_at=20, command="version pin")):
-        run_replica({"actions/6/0": action.encode()}, 5)
-    caplog.clear()
-    ledger = SimpleNamespace(actions=(), action_count=0)
-    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
+@pytest.fixture
+def restore_histories(run_replica, tmp_path, caplog):
+    """Returns the pending actions after etcd has had each list of actions in turn."""
 
-    read_pending_actions(tmp_path, restored, [first])
+    def restore_histories(*histories, backup=(), earlier=(), action_count=0):
+        for actions in histories:
+            run_replica({f"actions/6/{a.sequence}": a.encode() for a in actions}, 5)
+        caplog.clear()
+        ledger = SimpleNamespace(actions=(), action_count=action_count)
+        restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=5))
+        return read_pending_actions(tmp_path, restored, backup, earlier)
 
-    assert "version name" not in caplog.text
+    return restore_histories
+
+
+LOST_NAME = build_action("version name", 10, name="release", number=1)
+LOST_UNNAME = build_action("version unname", 11, sequence=1, name="release")
+REVOCATIONS = build_action("revocations repeat", 20)
+LATER_PIN = build_action("version pin", 20, number=0)
+
+
+def test_restore_repeats_lost_actions_that_only_commutative_ones_follow(restore_histories, caplog):
+    actions = restore_histories([LOST_NAME, LOST_UNNAME], [REVOCATIONS])
+
+    assert actions == [REVOCATIONS, LOST_NAME, LOST_UNNAME]
+    assert not caplog.text
+
+
+def test_restore_repeats_no_lost_action_after_a_version(restore_histories, caplog):
+    assert restore_histories([LOST_NAME], [REVOCATIONS], action_count=1) == []
+    assert '{"name": "release", "number": 1}' in caplog.text
+
+
+def test_restore_repeats_no_action_of_two_losses(restore_histories, caplog):
+    actions = restore_histories([LOST_NAME], [LATER_PIN], [REVOCATIONS])
+
+    assert actions == [REVOCATIONS]
+    assert "version name" in caplog.text
+    assert "version pin" in caplog.text
+
+
+def test_restore_names_only_the_lost_actions_that_the_backup_lacks(restore_histories, caplog):
+    actions = restore_histories([LOST_NAME, LOST_UNNAME], [LATER_PIN], backup=[LOST_NAME])
+
+    assert actions == [LATER_PIN]
+    assert "`version name`" not in caplog.text
+    assert "`version unname`" in caplog.text
+
+
+@pytest.mark.parametrize("number", [1, 2], ids=["same arguments", "other arguments"])
+def test_restore_does_not_name_a_repeated_action(restore_histories, caplog, number):
+    repeated = build_action("version name", 30, sequence=1, name="release", number=number)
+
+    restore_histories([LOST_NAME], [LATER_PIN], earlier=[repeated], action_count=2)
+
+    assert ("version name" in caplog.text) == (number != 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md: they may conflict")
+def test_restore_repeats_a_lost_action_that_another_command_follows(restore_histories):
+    assert LOST_NAME in restore_histories([LOST_NAME], [LATER_PIN])

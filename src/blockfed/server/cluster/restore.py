@@ -6,7 +6,6 @@ import logging
 import os
 import shutil
 from collections.abc import Collection, Iterator, Sequence
-from datetime import UTC, datetime
 from pathlib import Path
 
 from blockfed.aggregation.evaluation_means import add_reports, list_summarized_versions
@@ -26,7 +25,7 @@ from blockfed.server.cluster.backup_directory import (
     read_earlier_backups,
     read_snapshot,
 )
-from blockfed.server.cluster.restore_actions import ActionReplay
+from blockfed.server.cluster.restore_actions import ActionReplay, describe_action
 from blockfed.server.cluster.restore_pending import (
     list_pending_reports,
     read_pending_actions,
@@ -100,14 +99,16 @@ def restore_backup(
         detail = "a site that was added after the backup needs no revocation"
         raise ConfigurationError(f"the backup has no sites {unknown}; {detail}")
     new_actions = [build_action(actor, "site revoke", name=name) for name in revoked_sites]
-    pending_actions = read_pending_actions(survivor_directory, restored, snapshot.actions)
+    pending_actions = read_pending_actions(
+        survivor_directory, restored, snapshot.actions, source.read_earlier_actions(restored)
+    )
     replay.repeat_history(source)
     # They may depend on the actions of later ledgers, which are not restored.
     are_restored = next(source.read_later_records(), None) is None
     replay.repeat_actions(pending_actions, is_restored=are_restored)
     replay.repeat_actions(new_actions)
-    logged_actions = {a.sequence: a for a in (*snapshot.actions, *pending_actions * are_restored)}
-    actions = list_new_actions(restored.ledger, logged_actions.values())
+    actions = list_new_actions(restored.ledger, snapshot.actions)
+    actions += [action for action in pending_actions * are_restored if action not in actions]
     _warn_of_later_changes(latest.number, actions)
     actions += new_actions
     actions.append(
@@ -169,10 +170,7 @@ def restore_backup(
 
 def _warn_of_later_changes(number: int, actions: Sequence[Action]) -> None:
     """No source can show that it is complete: a replica copies a change after its confirmation."""
-    last_change = f"version {number}"
-    if actions:
-        created_at = datetime.fromtimestamp(actions[-1].created_at, UTC).isoformat("T", "seconds")
-        last_change = f"`{actions[-1].command}` by {actions[-1].actor} at {created_at}"
+    last_change = describe_action(actions[-1]) if actions else f"version {number}"
     logger.warning(
         "the restored audit log ends with %s; repeat any later command, and check the latest "
         "evaluations: even a survivor lacks the changes of its last seconds in the cluster",

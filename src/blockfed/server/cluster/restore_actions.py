@@ -3,6 +3,7 @@
 import json
 import logging
 from collections.abc import Iterable
+from datetime import UTC, datetime
 from typing import Any
 
 from blockfed.model.evaluation import RequestedEvaluation
@@ -49,6 +50,15 @@ MAX_REPORTED_CHARACTERS = 500  # of one action's arguments
 logger = logging.getLogger(__name__)
 
 
+def describe_action(action: Action) -> str:
+    created_at = datetime.fromtimestamp(action.created_at, UTC).isoformat("T", "seconds")
+    return f"`{action.command}` by {action.actor} at {created_at}"
+
+
+def format_arguments(action: Action) -> str:
+    return json.dumps(action.arguments)[:MAX_REPORTED_CHARACTERS]
+
+
 class ActionReplay:
     """The state and the sites of a snapshot, as later actions change them."""
 
@@ -89,9 +99,8 @@ class ActionReplay:
             self._seen_actions.add(action.encode())
             may_apply = is_restored or action.command in REVOKING_COMMANDS
             if not (may_apply and self._apply_action(action)):
-                arguments = json.dumps(action.arguments)[:MAX_REPORTED_CHARACTERS]
                 message = "`%s` by %s is lost, so repeat it if it still applies: %s"
-                logger.warning(message, action.command, action.actor, arguments)
+                logger.warning(message, action.command, action.actor, format_arguments(action))
 
     def _apply_action(self, action: Action) -> bool:
         """Return False for a command that lacks a credential, is unknown or no longer applies."""

@@ -1,41 +1,84 @@
 """The actions, evaluations and statistics of a backup and a survivor that no ledger holds."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from blockfed.model.evaluation import EvaluationReport
-from blockfed.model.ledger import Action
+from blockfed.model.ledger import Action, Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.statistics import SiteStatistics
+from blockfed.server.cluster.restore_actions import (
+    IGNORED_COMMANDS,
+    describe_action,
+    format_arguments,
+)
 from blockfed.server.cluster.restore_source import RestoreSource
-from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
+from blockfed.server.coordinator.records import (
+    ACTION_PREFIX,
+    EVALUATION_PREFIX,
+    RENEWAL_COMMAND,
+    STATISTICS_PREFIX,
+)
 from blockfed.server.coordinator.state.audit import decode_action, list_new_actions
 from blockfed.server.replica.etcd_copies import SUPERSEDED_PREFIX, read_prefix_copy
 
-SUPERSEDED_MESSAGE = "the survivor's actions %s are not restored: etcd lost them before newer ones"
+# No command's effect depends on its order relative to these.
+COMMUTATIVE_COMMANDS = IGNORED_COMMANDS | {RENEWAL_COMMAND, "revocations repeat"}
 
 logger = logging.getLogger(__name__)
 
 
 def read_pending_actions(
-    survivor_directory: Path | None, restored: VersionRecord, backup_actions: Iterable[Action]
+    survivor_directory: Path | None,
+    restored: VersionRecord,
+    backup_actions: Sequence[Action],
+    earlier_actions: Iterable[Action] = (),
 ) -> list[Action]:
-    """Return the survivor's actions that follow the ledger of `restored`, in order."""
-    _log_superseded_actions(survivor_directory)
+    """Return the survivor's actions that follow the ledger of `restored`, in order.
+
+    `earlier_actions` are those of the ledgers below it, and are read only if etcd has lost one.
+    """
     values = _read_round_values(survivor_directory, ACTION_PREFIX, restored)
     copied_actions = [decode_action(value.encode()) for _, value in values]
-    actions = list_new_actions(restored.ledger, copied_actions)
+    lost_actions = _read_superseded_actions(survivor_directory)
     # Only an etcd that returned to an old snapshot reuses a sequence number.
-    times = {a.sequence: a.created_at for a in (*backup_actions, *restored.ledger.actions)}
-    if actions and any(times.get(a.sequence, 0) > a.created_at for a in copied_actions):
-        logger.warning(SUPERSEDED_MESSAGE, [action.command for action in actions])
-        return []
+    logged_actions = [*backup_actions, *restored.ledger.actions]
+    times = {action.sequence: action.created_at for action in logged_actions}
+    if reused := [a.sequence for a in copied_actions if times.get(a.sequence, 0) > a.created_at]:
+        lost_actions += [a for a in copied_actions if a.sequence >= min(reused)]
+        copied_actions = [a for a in copied_actions if a.sequence < min(reused)]
+    actions = list_new_actions(restored.ledger, copied_actions)
     if actions and (count := actions[0].sequence - restored.ledger.action_count):
         message = "the survivor's open round lacks the first %d actions after version %d"
         logger.warning(message, count, restored.manifest.number)
-    return actions
+    if lost_actions:
+        logged_actions += [*actions, *earlier_actions]
+        actions += _select_repeatable_actions(lost_actions, logged_actions, restored.ledger)
+    return sorted(actions, key=lambda action: action.sequence)
+
+
+def _select_repeatable_actions(
+    lost_actions: Sequence[Action], logged_actions: Iterable[Action], ledger: Ledger
+) -> list[Action]:
+    """Return the `lost_actions` unless a command or a version followed them. Then warn of each."""
+    sequences = [action.sequence for action in lost_actions]
+    first_sequence = min(sequences)
+    later_actions = [action for action in logged_actions if action.sequence >= first_sequence]
+    if (
+        ledger.action_count <= first_sequence
+        and len(set(sequences)) == len(sequences)  # several losses have no known order
+        and all(a.command in COMMUTATIVE_COMMANDS for a in later_actions if a not in lost_actions)
+    ):
+        return [action for action in lost_actions if action not in later_actions]
+    later_commands = [(action.command, action.arguments) for action in later_actions]
+    for action in sorted(lost_actions, key=lambda action: action.created_at):
+        is_repeated = (action.command, action.arguments) in later_commands
+        if not is_repeated and action.command not in IGNORED_COMMANDS:
+            message = "%s is not restored, because etcd lost it before later changes: %s"
+            logger.warning(message, describe_action(action), format_arguments(action))
+    return []
 
 
 def list_pending_reports(
@@ -73,11 +116,9 @@ def select_newer_statistics(
     return {k: v for k, v in copied_values.items() if get_time(v) >= get_time(values.get(k))}
 
 
-def _log_superseded_actions(survivor_directory: Path | None) -> None:
+def _read_superseded_actions(survivor_directory: Path | None) -> list[Action]:
     values = (survivor_directory and read_prefix_copy(survivor_directory, ACTION_PREFIX)) or {}
-    texts = [text for key, text in values.items() if key.startswith(SUPERSEDED_PREFIX)]
-    if actions := sorted((decode_action(x.encode()) for x in texts), key=lambda x: x.sequence):
-        logger.warning(SUPERSEDED_MESSAGE, [action.command for action in actions])
+    return [decode_action(v.encode()) for k, v in values.items() if k.startswith(SUPERSEDED_PREFIX)]
 
 
 def _read_round_values(

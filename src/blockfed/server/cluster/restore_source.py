@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
+from blockfed.model.ledger import Action
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 from blockfed.server.cluster.backup_directory import VersionDirectory
@@ -69,6 +70,13 @@ class RestoreSource:
             record = self.read_record(version)
             yield version, record
             parent = record.header.parent_id if record else None
+
+    def read_earlier_actions(self, record: VersionRecord) -> Iterator[Action]:
+        """Yield the actions of the ledgers below `record`, down to the first lost ledger."""
+        number = record.ledger.previous_action_version
+        while number is not None and (earlier := self.read_version(number)):
+            yield from earlier.ledger.actions
+            number = earlier.ledger.previous_action_version
 
     def read_later_records(self) -> Iterator[VersionRecord]:
         """Yield the records above `latest`: of an interrupted backup, or without their chunks."""
