@@ -183,6 +183,21 @@ def test_rounds_commit_while_a_regions_workers_crash_in_each_commit():
     assert run_scenario(scenario).counts["voided_rounds"] <= CRASH_LOOP_RESTART_COUNT + 1
 
 
+@pytest.mark.parametrize("regions", [("eu",), ("us", "eu")], ids=["one region", "two regions"])
+def test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service(regions):
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        nodes = [node for region in regions for node in list_workers(simulation, region)]
+        block_links(simulation, nodes, simulation.cluster.mask_nodes)
+
+        await simulation.wait_for_progress()
+        await simulation.wait_for_progress()
+
+        simulation.region_injector.heal_region("eu")
+
+    assert run_scenario(scenario, is_masked=True).counts["voided_rounds"] == 0
+
+
 def test_sites_avoid_a_region_whose_budgets_are_too_small():
     async def scenario(simulation):
         cluster = simulation.cluster

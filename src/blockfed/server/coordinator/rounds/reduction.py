@@ -137,6 +137,9 @@ class Reducer:
         except RequestError as error:
             if isinstance(error, RemoteTransferError):
                 self._links.record_failure(error, context.state_store.round, sealed.settings)
+            for worker in placement.workers if error.code is ErrorCode.NO_QUORUM else ():
+                if worker.worker_id == error.node:
+                    self._links.record_mask_failure(worker, sealed.round.number)
             for other in others if error.code is ErrorCode.MISSING_STATE else ():
                 other.group.is_assignment_valid = False  # the missing sum may be that group's
             raise

@@ -6,7 +6,8 @@ from collections.abc import Mapping
 from blockfed.server.coordinator.rules.residency import find_allowed_regions, list_advancing_chunks
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
 
-Link = tuple[str, str]  # the names of the group that reads sums, and of the one that holds them
+# The names of the group that reads sums, and of the one that holds them. Equal names: mask sums.
+Link = tuple[str, str]
 
 
 def select_roots(
@@ -24,7 +25,7 @@ def select_roots(
         sources = [name for name, ids in sealed.round.last_batch_ids.items() if block in ids]
         costs = {
             name: (
-                max((failure_counts.get((name, source), 0) for source in sources), default=0),
+                max(failure_counts.get((name, source), 0) for source in (name, *sources)),
                 name not in sources,  # one more sum would be transferred
             )
             for name, region in regions.items()

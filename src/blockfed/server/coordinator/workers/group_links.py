@@ -54,6 +54,10 @@ class GroupLinks:
             f.link for f in self._failures if all(end.worker_id in worker_ids for end in f.ends)
         )
 
+    def record_mask_failure(self, worker: WorkerInfo, round_number: int) -> None:
+        """Have other groups be the roots while `worker`, which got no mask sums, owns chunks."""
+        self._failures.append(_Failure((worker, worker), round_number, get_monotonic_time()))
+
     def record_failure(
         self, error: RemoteTransferError, open_round: OpenRound, settings: Settings
     ) -> None:
