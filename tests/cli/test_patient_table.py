@@ -1,5 +1,6 @@
 """Tables as hospitals save them give the right values, or an error that names the cause."""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -61,6 +62,8 @@ def test_numbers(tmp_path, text, expected):
         ("Sorted by:,Age\nage,weight\n61,80\n", "lines 1 and 2 both"),
         ("By:,Age,Date:,today\nid,weight,age,\n1,80,61,\n", "lines 1 and 2 both"),
         ("By:,Age,ascending\nid,2023,age\n1,80,61\n", "lines 1 and 2 both"),
+        ("By:,Age,ascending\n2022,2023,age\n1,80,61\n", "lines 1 and 2 both"),
+        ("By:,Age,ascending\nid,2023,age\n1,80,61\nid,2023,age\n", "lines 1 and 2 both"),
         ("ward,age\na,61,5\n", "line 2 has 3 fields"),
         ("ward,age\na,<5\n", "line 2: 'age' is not a number"),
         ('age\tnote\n61\t"mild\n7\t"severe\n', "line 2: invalid CSV"),
@@ -104,9 +107,11 @@ def test_categories_may_equal_a_heading(tmp_path):
     assert read_columns(path, [], ["edema"]) == {"edema": ["edema", "edema", "no"]}
 
 
-@pytest.mark.parametrize("values", [("0", "1"), ("no", "yes")])
-@pytest.mark.parametrize("rare_index", [3, 100, 198])
-def test_one_label_below_other_rows_may_equal_a_heading(tmp_path, values, rare_index):
+@pytest.mark.parametrize(
+    ("values", "rare_index"),
+    [*itertools.product([("0", "1"), ("no", "yes")], [3, 100, 198]), (("0", "1"), 0)],
+)
+def test_one_label_may_equal_a_heading(tmp_path, values, rare_index):
     expected = [values[index == rare_index] for index in range(200)]
     rows = [f"{i}.png,{'Hernia' if x == values[1] else 'None'},{x}" for i, x in enumerate(expected)]
     (path := tmp_path / "patients.csv").write_text("\n".join(["Image,Finding,Hernia", *rows]))

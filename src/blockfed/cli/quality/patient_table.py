@@ -18,6 +18,7 @@ MIN_TOTAL_TERM_COUNT = 10  # one value can equal the sum of fewer by chance
 MIN_MATCHING_ROW_COUNT = 3  # a title such as `Ward:,3` can match a row of data by chance
 ENCODING_REMEDY = "is not UTF-8; save it as CSV UTF-8"
 
+_DIGITS = re.compile(r"\d+")
 _INFINITY = re.compile(r"[+-]?inf(inity)?", re.IGNORECASE)
 _UNDECODED_BYTE = re.compile("[\udc80-\udcff]")
 
@@ -79,11 +80,32 @@ def _check_single_header(table: Table, rows: Sequence[Row], names: Sequence[str]
     for indexes, lines in line_numbers.items():
         line_number, *other_line_numbers = lines.values()
         named_indexes = {*indexes, *map(header.index, expected_headings)}
-        if not (other_line_numbers or _follows_data(table, rows, line_number, named_indexes)):
+        if not (
+            other_line_numbers
+            or _has_data_form(table, rows, line_number, indexes)
+            or _follows_data(table, rows, line_number, named_indexes)
+        ):
             raise ConfigurationError(
                 f"lines {table.header_line_number} and {line_number} both name the columns; "
                 "delete the rows above the header, or rename a column that equals a cell's value"
             )
+
+
+def _has_data_form(
+    table: Table, rows: Sequence[Row], line_number: int, indexes: Sequence[int]
+) -> bool:
+    """Return whether each cell outside `indexes` recurs in its column with other digits.
+
+    One must be text such as `0.png`, because headings can be numbers.
+    """
+    cells_by_line = dict(rows[: 2 * MAX_TITLE_ROW_COUNT])
+    cells = {i: x for i, x in enumerate(cells_by_line[line_number]) if i not in indexes}
+    later_rows = [row for number, row in cells_by_line.items() if number > line_number]
+    return any(x and not parse_number(x, table.delimiter) for x in cells.values()) and all(
+        any(row[i] != x and _DIGITS.sub("0", row[i]) == _DIGITS.sub("0", x) for row in later_rows)
+        or not x
+        for i, x in cells.items()
+    )
 
 
 def _follows_data(table: Table, rows: Sequence[Row], line_number: int, indexes: set[int]) -> bool:
