@@ -23,6 +23,7 @@ from blockfed.torch.optim.weight_copies import link_average
 from tests.support import wait_until
 from tests.torch_adapter import step_model
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step, train_steps
+from tests.torch_adapter.test_interruptions import signal_handlers  # noqa: F401
 from tests.torch_adapter.test_loaded_version import NORM_BLOCKS, build_normalized_model
 from tests.torch_adapter.test_program_edits import (
     COUNTS,
@@ -463,6 +464,34 @@ def test_steps_that_the_study_end_refuses_are_halved_in_a_changed_block(
 
     assert read_next_job(directory) == ([1, 0, 0], [0.5, 0, 0])
     assert "is dropped" not in caplog.text
+
+
+@pytest.mark.usefixtures("signal_handlers")
+@pytest.mark.parametrize("is_continuous", [False, True])
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_steps_that_the_study_end_refuses_outlast_an_interrupted_job(
+    own_federation, is_continuous, is_changed
+):
+    federation, model, directory = own_federation, StepModel(), own_federation.enroll_site()
+    federation.operator.change_settings({"rounds.max_staleness": 8}, TIMEOUT)
+    with enter_round(model, directory) as training_round:
+        train_step(model, 0)
+        federation.operator.finish_study(TIMEOUT)
+        assert training_round.submit(step_model.COUNTS) is None
+    federation.operator.resume_study(TIMEOUT)
+    if is_continuous:  # an exception drops only the job's own steps
+        with contextlib.suppress(KeyError), join_continuously(model, directory, step_model.COUNTS):
+            raise KeyError
+    else:
+        with contextlib.suppress(KeyboardInterrupt), enter_round(model, directory):
+            train_step(model, 1)
+            signal.raise_signal(signal.SIGINT)
+    for _ in range(2 * is_changed):
+        federation.submit_rare_update()
+    federation.commit_updates(2 * is_changed)
+
+    values = [1, int(not is_continuous), 0]
+    assert read_next_job(directory) == (values, [x / (1 + is_changed) for x in values])
 
 
 def test_failed_broadcast_after_a_request_keeps_the_private_statistics(tmp_path, monkeypatch):

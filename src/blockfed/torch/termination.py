@@ -81,6 +81,12 @@ class Termination:
                 handler: Any = signal.default_int_handler
                 self._record_interrupt(functools.partial(handler, signal.SIGINT, None))
 
+    def record_remote_request(self, is_exit_due: bool) -> None:
+        """Another rank has received SIGTERM. This process's own handler is not called."""
+        if _is_main_thread() and self._exit_callbacks:
+            self.is_requested = True
+            self.is_exit_due |= is_exit_due
+
     @contextlib.contextmanager
     def release_interrupts(self) -> Iterator[None]:
         """Ctrl-C waits for no other rank in a block whose exception every rank receives."""

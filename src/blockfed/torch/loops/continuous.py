@@ -348,6 +348,7 @@ class ContinuousSite:
     @use_training_mode
     def _end_early(self, error: BaseException) -> None:
         """The other ranks may be anywhere, so the owner submits and saves without a merge."""
+        self._ranks.share_termination(is_leaving=True)
         was_running, self._is_running = self._is_running, False
         runner, message = self._runner, "the training since the last update may be lost"
         with runner.resources, contextlib.ExitStack() as load_modes, log_save_errors(message):

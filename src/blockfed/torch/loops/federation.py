@@ -378,6 +378,7 @@ class TrainingRound:
         if sys.is_finalizing():
             return
         runner = self._runner
+        self._ranks.share_termination(is_leaving=True)
         if self._has_ended:
             if self._ranks.is_owner:
                 runner.progress.session.save_after_interruption()

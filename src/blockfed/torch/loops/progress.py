@@ -57,6 +57,7 @@ class SavedProgress(NamedTuple):
             return self
         record, (counts, starts) = self.record, self.newest
         examples = {k: x for k, x in counts.examples.items() if k in blocks}
+        examples = {k: x for k, x in examples.items() if k not in record.trained_blocks}
         record = record.replace(
             kept_blocks={k: x for k, x in record.kept_blocks.items() if k not in examples},
             trained_blocks=record.trained_blocks.union(examples),

@@ -145,6 +145,7 @@ class RoundRunner(Generic[Progress]):
     def finish_step(self) -> None:
         self.constants.finish_step()
         self._private_saver.record_boundary()
+        self.ranks.share_termination()
         self.record_boundary()
         self.ranks.share_interrupt()
 

@@ -75,11 +75,13 @@ class ProgressRecord(Record):
     ) -> Self:
         """Only `blocks` have training since the base, which serves as their snapshot.
 
-        A kept block stays whole, so its later steps count or expire with its earlier ones.
+        A kept block stays whole, so its later steps count or expire with its earlier ones. One
+        that only the study's end has refused also stays trained, so it can still be carried.
         """
         record = self.select_blocks(blocks)
-        kept_examples = {name: examples.get(name, {}) for name in record.kept_blocks}
-        other_examples = {x: examples.get(x, {}) for x in blocks if x not in record.kept_blocks}
+        held_blocks = record.kept_blocks.keys() - (record.trained_blocks - {*record.kept_examples})
+        kept_examples = {name: examples.get(name, {}) for name in held_blocks}
+        other_examples = {x: examples.get(x, {}) for x in blocks if x not in held_blocks}
         return record.replace(update_id=None, kept_examples=kept_examples).record_later_training(
             other_examples.keys(), other_examples, total_step_count - record.kept_step_count
         )

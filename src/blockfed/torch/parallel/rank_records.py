@@ -45,6 +45,16 @@ class RecordStore:
                 return record
         return None
 
+    def set_flag(self, name: str) -> None:
+        with contextlib.suppress(*STORE_ERRORS):
+            if self._store is not None:
+                self._store.add(f"{self._key_prefix}/{name}", 1)
+
+    def has_flag(self, name: str) -> bool:
+        with contextlib.suppress(*STORE_ERRORS):
+            return self._store is not None and self._store.check([f"{self._key_prefix}/{name}"])
+        return False
+
     def close(self) -> None:
         """A reference would keep the store's port bound after `destroy_process_group`."""
         self._store = None

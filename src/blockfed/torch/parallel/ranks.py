@@ -3,6 +3,7 @@
 import contextlib
 import pickle
 import secrets
+import time
 from collections.abc import Callable, Collection
 from concurrent.futures import wait
 from typing import Any, TypeVar, cast
@@ -33,6 +34,7 @@ from blockfed.torch.termination import termination
 
 HEARTBEAT_SECONDS = 0.1
 LAST_WAIT_SECONDS = 60
+TERMINATION_POLL_SECONDS = 0.5
 
 Result = TypeVar("Result")
 
@@ -62,6 +64,7 @@ class RankGroup:
         self._model, self._has_long_waits = model, has_long_waits
         self._selector: BlockSelector | None = None  # on the owner
         self._recorder: RankRecorder | None = None
+        self._next_poll_at = 0.0  # of `share_termination`
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
         if self.host_copy:
@@ -153,6 +156,25 @@ class RankGroup:
             with record_failure(self._control_group):
                 distributed.all_reduce(count, group=self._control_group)
             termination.share_interrupt(bool(count))
+
+    def share_termination(self, is_leaving: bool = False) -> None:
+        """Pass another rank's SIGTERM to the owner. It uses no collective.
+
+        At a boundary, the owner takes up only an unhandled one, and then ends every rank. With
+        `is_leaving` it takes up any, because its own error may be that rank's exit.
+        """
+        if not (self._group and self._recorder):
+            return
+        if not self.is_owner:
+            if termination.is_exit_due or (is_leaving and termination.is_requested):
+                self._store.set_flag("exit" if termination.is_exit_due else "sigterm")
+        elif is_leaving:
+            if not termination.is_requested and any(map(self._store.has_flag, ("exit", "sigterm"))):
+                termination.record_remote_request(is_exit_due=False)
+        elif not termination.is_exit_due and time.monotonic() >= self._next_poll_at:
+            self._next_poll_at = time.monotonic() + TERMINATION_POLL_SECONDS
+            if self._store.has_flag("exit"):
+                termination.record_remote_request(is_exit_due=True)
 
     def wait_for_shards(self, leave_loop: Callable[[], None]) -> None:
         """Call it where ranks may arrive far apart, before a collective that no signal can end.
