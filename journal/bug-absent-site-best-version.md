@@ -126,5 +126,7 @@ Selecting the best of each site set first was tried: it can end at a version tha
 **Still open.** A site that was no stronger than the others skips the first version at which it fails. That version can be selected, as in 0.4.0: the reports equal those of a failure that begins one version later.
 A version with a reported failure still won by over a point in 8 of 200 simulated studies in which one site fails; 0.4.0 was better in one of them.
 Once every site is replaced and the versions that had old and new sites are deleted, only the means remain to compare.
+Comparing with such a deleted version too was tried on three studies. It selects the last version of one that improves throughout. It still selects version 0 if that one version dipped,
+and a late, worse version if stronger sites join a degrading study: the pass compares each version only with the best so far. Chaining the gains is the single score above, so it was not kept.
 
 **Test.** The cases `cycle` and `absent_at_failure`, and `test_failed_version_does_not_replace_a_skipped_one_as_retention_deletes_others`.

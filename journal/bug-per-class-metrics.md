@@ -41,4 +41,6 @@ We expected the many small arrays to fragment the heap, but merging them only pa
 
 With 36 versions, a backup took 5.9 s, a failover 6.3 s, and `--best` 0.8 to 1.6 s, against 0.2 to 0.5 s before. After a revocation `--best` took 14 s, and 46 s with 80 versions.
 
-**Still open.** With 80 versions, a revocation keeps each version's values twice, and a new leader caches 35 old ledgers' reports and 8 records. Sharing the values between both variants was not tried.
+**Still open.** With 80 versions, a revocation keeps each version's values twice, and a new leader caches 35 old ledgers' reports and 8 records. A prototype shared the values between both variants. By `tracemalloc` on one version's summaries, times 80,
+a revocation adds 42 MB; with shared arrays 21 MB, and with shared extremes too 12 MB. The leader would still need about 333 MB, and 312 MB after a failover, so it was not kept:
+every comparison would have to mask the revoked sites. The remaining option is to keep the summaries on the disk, which each commit's retention would then read.

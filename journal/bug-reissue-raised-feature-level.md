@@ -15,5 +15,6 @@ A delay after each revocation was rejected on paper, because no duration covers 
 
 **Cost.** Below the leader's protocol version, one read of etcd each second. A reissued worker that never starts needs `node revoke`.
 A leader of 0.4.0 stores no reissue, and a backup of 0.3.0 lists no workers, so those cases remain.
+Such a leader stores the same bytes for a reissue and for a retirement, so no later one can tell them apart. The command could only refuse or defer the revocation, which leaves a lost machine's key valid.
 
 **Test.** `tests/operations/test_reissue_in_upgrade.py`, and `tests/coordinator/test_old_workers.py`.

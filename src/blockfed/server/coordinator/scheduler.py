@@ -121,6 +121,8 @@ class RoundScheduler:
             return None if is_busy else self._roll_back(context.rollback_number)
         if list_revoked_sites(context):
             return None if is_busy else refuse_revoked_sites(context)
+        if context.aggregation.has_invalid_members():
+            return None if is_busy else context.aggregation.refuse_invalid_members()
         for scheduler in schedulers.values():
             scheduler.maintain_assignment(now)
         active = {group: s for group, s in schedulers.items() if group.is_active or s.is_busy}

@@ -89,6 +89,20 @@ class MaskedAggregation(Aggregation):
             site: build_refusal(RefusalReason.INVALID_ENVELOPE, f) for site, f in faults.items()
         }
 
+    def has_invalid_members(self) -> bool:
+        """The service has one key, so the first member is invalid if the last one has another."""
+        members = self._context.updates.members.values()
+        if not members or self._context.state_store.round.is_sealed:
+            return False
+        envelopes = next(iter(members)).envelope, next(reversed(members)).envelope
+        return len({envelope.header.service_key for envelope in envelopes if envelope}) > 1
+
+    async def refuse_invalid_members(self) -> None:
+        """Their sites can then submit again in this round, instead of after its seal."""
+        self._context.set_activity("the mask service to check the round's envelopes")
+        if faults := await self.validate_updates(self._context.updates.members):
+            await self._refuse_members(faults)
+
     async def seal_round(self, snapshot: RoundSnapshot, is_still_valid: Callable[[], bool]) -> bool:
         """Fix the members in etcd, unless one is refused or `is_still_valid` abandons the round."""
         context = self._context
@@ -106,8 +120,7 @@ class MaskedAggregation(Aggregation):
             [self.validate_updates(context.updates.members), _confirm_groups(context)]
         )
         if faults:
-            cause = f"the mask service refuses {format_names(faults)}"
-            await refuse_accepted_updates(context, faults, cause)
+            await self._refuse_members(faults)
         else:
             batch_id, sections = context.issue_sequence_id(), _list_sections(snapshot)
             seal = BatchRecord(batch_id=batch_id, sealed_sections=sections)
@@ -149,6 +162,10 @@ class MaskedAggregation(Aggregation):
     def list_control_loops(self) -> list[Awaitable[NoReturn]]:
         hints = (run_mask_hints(self._context, node) for node in self.masks.nodes)
         return [monitor_mask_service(self._context, self.masks), *hints]
+
+    async def _refuse_members(self, faults: Mapping[str, Refusal]) -> None:
+        cause = f"the mask service refuses {format_names(faults)}"
+        await refuse_accepted_updates(self._context, faults, cause)
 
     def _await_resends(self) -> None:
         """Call this after an outage: before the seal, each resend needs the mask service."""

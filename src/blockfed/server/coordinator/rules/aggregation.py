@@ -22,6 +22,13 @@ class Aggregation:
         """Return, by site, the faults that `check_declaration` cannot find."""
         return {}
 
+    def has_invalid_members(self) -> bool:
+        """Return True if `validate_updates` is certain to refuse an accepted update."""
+        return False
+
+    async def refuse_invalid_members(self) -> None:
+        pass
+
     async def seal_round(self, snapshot: RoundSnapshot, is_still_valid: Callable[[], bool]) -> bool:
         """Return whether `snapshot` may be released. Otherwise, the next step takes a new one."""
         return True

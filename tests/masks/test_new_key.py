@@ -1,10 +1,9 @@
-"""The round after a new key of the mask service. See docs/known-issues.md."""
+"""The round after a new key of the mask service."""
 
 import shutil
-from concurrent.futures import ThreadPoolExecutor, wait
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-import pytest
 
 from blockfed import Client
 from blockfed.operator.masks import MaskAdministrator
@@ -12,10 +11,6 @@ from blockfed.site.privacy.mask_setup import set_up_masking
 from tests.deterministic.test_masked_rounds import get_hold_reasons
 from tests.masks.harness import TIMEOUT, create_cluster
 from tests.support import run_blockfed
-
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-
-RETRY_TIMEOUT_SECONDS = 10
 
 
 def replace_mask_key(cluster, site_directories):
@@ -58,9 +53,9 @@ def test_retries_after_a_new_key_count_with_the_first_submissions(tmp_path):
         retries = [pool.submit(submit_update, directory) for directory in directories[:2]]
         for directory in directories[2:]:
             submit_update(directory)
-        wait(retries, RETRY_TIMEOUT_SECONDS)
-        record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
         for retry in retries:
             retry.result()
+        record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
 
     assert get_hold_reasons(record) == {}
+    assert (record.manifest.number, len(record.ledger.updates)) == (1, 4)
