@@ -20,7 +20,7 @@ A commit that the replica had not yet seen also looked like a loss, and caused a
 **A false warning,** found by a fourth test: it also named a command that the backup had, or that the operator had repeated. A restore now omits each one whose command and arguments the audit log has
 from the reused sequence number on, and prints the time and the arguments of the others.
 
-**Repeating the lost actions.** Their order is known if one loss happened, and only the cluster's own revocations and key renewals, or a pause, followed it: those commute with every command. A restore now repeats them then.
+**Repeating the lost actions.** Their order is known if one loss happened, and only repeated revocations, sites' revocations, key renewals or a pause followed it: those commute with every command. A restore now repeats them then.
 
 **Still open:** after another command or a version, it only names them. The inputs do not show the right state. Suppose that etcd loses `version unpin 3`, and the operator then runs `version name 3 release`.
 One operator believes that the version is unpinned; another has seen it pinned, and therefore sends no `version pin`. The disks are the same, and a repeated `unpin` is wrong for the second.

@@ -167,9 +167,11 @@ LATER_PIN = build_action("version pin", 20, number=0)
 
 
 def test_restore_repeats_lost_actions_that_only_commutative_ones_follow(restore_histories, caplog):
-    actions = restore_histories([LOST_NAME, LOST_UNNAME], [REVOCATIONS])
+    revocation = build_action("site revoke", 21, sequence=1, name="a")
 
-    assert actions == [REVOCATIONS, LOST_NAME, LOST_UNNAME]
+    actions = restore_histories([LOST_NAME, LOST_UNNAME], [REVOCATIONS, revocation])
+
+    assert actions == [REVOCATIONS, LOST_NAME, revocation, LOST_UNNAME]
     assert not caplog.text
 
 

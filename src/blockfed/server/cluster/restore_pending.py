@@ -25,7 +25,7 @@ from blockfed.server.coordinator.state.audit import decode_action, list_new_acti
 from blockfed.server.replica.etcd_copies import SUPERSEDED_PREFIX, read_prefix_copy
 
 # No command's effect depends on its order relative to these.
-COMMUTATIVE_COMMANDS = IGNORED_COMMANDS | {RENEWAL_COMMAND, "revocations repeat"}
+COMMUTATIVE_COMMANDS = IGNORED_COMMANDS | {RENEWAL_COMMAND, "revocations repeat", "site revoke"}
 
 logger = logging.getLogger(__name__)
 
