@@ -234,6 +234,7 @@ def test_old_sites_keep_training_in_both_loops_across_an_extension(
 
     wait_until(are_both_accepted, TIMEOUT)
     config = config.replace("blocks = [", 'blocks = [{ name = "head", tensors = ["head"] }, ')
+    config += "has_table.head = false\n"
     inputs = write_init_inputs(tmp_path, config, {"head": np.ones(100_000, np.float32)})
     operator.extend_model(*inputs, TIMEOUT)
 
