@@ -7,7 +7,8 @@ In a continuous loop on the main thread:
 - Any other Ctrl-C, or the program's handler of either signal: Waits from the start of
   `optimizer.step()` until `finish_step` ends, and during the exit
 - No `finish_step` follows within two step durations, between 1 and 10 s; with several ranks, 10 s:
-  The signal takes effect wherever the program is.
+  The signal takes effect wherever the program is. Under FSDP2, an unhandled one first waits up to
+  3 s for a call of a sharded module at which every rank can leave.
 - A repeated Ctrl-C: Is ignored for 10 s, also in the exit handlers, and then interrupts at once
 """
 
@@ -30,7 +31,10 @@ EXIT_STATUS = 128 + signal.SIGTERM  # as a shell reports a process that SIGTERM 
 # The wait for the end of a step. A scheduler sends SIGKILL 10 to 30 s after SIGTERM.
 MIN_STEP_WAIT_SECONDS = 1
 MAX_STEP_WAIT_SECONDS = 10
+ALIGNMENT_SECONDS = 3
 REPEATED_INTERRUPT_SECONDS = 10  # a dying launcher may send SIGINT once for each of its threads
+
+Alignment = Callable[[Callable[[], None]], contextlib.AbstractContextManager[None]]
 
 logger = logging.getLogger(__name__)
 
@@ -55,6 +59,7 @@ class Termination:
         self._deferred_calls: dict[int, functools.partial[object]] = {}  # of the program's handlers
         self._interrupted_at: float | None = None  # of a SIGINT that is pending or has raised
         self._ignored_until = -math.inf  # for a SIGINT at the interpreter's exit
+        self.alignment: Alignment | None = None  # `ExitAlignment.watch_calls`, during a loop
         self.is_requested = False  # SIGTERM has arrived
         self.is_exit_due = False  # and the program does not handle it
 
@@ -277,8 +282,21 @@ class Termination:
             self.raise_exit()
 
     def _interrupt_main_thread(self, number: int) -> None:
+        alignment, timer = self.alignment if self._is_sharded else None, self._timer
+        if alignment and timer and (self.is_exit_due or self.has_default_interrupt):
+            with alignment(self._deliver_overdue_signals):
+                if timer.finished.wait(ALIGNMENT_SECONDS):
+                    return
         self._is_overdue = self._is_timer_signal = True
         signal.pthread_kill(threading.main_thread().ident or 0, number)
+
+    def _deliver_overdue_signals(self) -> None:
+        """The main thread calls it instead of waiting for the timer's signal."""
+        self._is_overdue = True
+        if self._timer:
+            self._timer.cancel()
+            self._timer.join()
+        self._deliver_signals()
 
     def _cancel_timer(self) -> None:
         if self._timer and self._timer.is_alive():

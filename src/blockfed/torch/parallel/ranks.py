@@ -19,10 +19,12 @@ from blockfed.site.updates.tensor_names import match_names
 from blockfed.torch.declarations.declaration import BlockSelector
 from blockfed.torch.optim.optimizers import discover_optimizers
 from blockfed.torch.optim.weight_copies import TensorWriter
+from blockfed.torch.parallel.exit_alignment import ExitAlignment
 from blockfed.torch.parallel.exit_barrier import FULL_MATCH, BoundaryMatch
 from blockfed.torch.parallel.group_pool import (
     GROUP_TIMEOUT,
     acquire_group,
+    get_store,
     record_failure,
     release_group,
 )
@@ -82,6 +84,9 @@ class RankGroup:
             key_prefix = self.run_on_owner(lambda: f"blockfed/{secrets.token_hex(8)}")
             self._store, is_sharded = RecordStore(self._group, key_prefix), bool(self.host_copy)
             self._recorder = RankRecorder(self._model, self._store, self.is_owner, is_sharded)
+            if self._group and is_sharded:
+                alignment = ExitAlignment(self._model, get_store(self._group), f"{key_prefix}/stop")
+                termination.alignment = alignment.watch_calls
 
     def start_records(self) -> None:
         """Call it before the next forward pass, wherever the selector may have started a round."""
@@ -94,6 +99,7 @@ class RankGroup:
         if self._recorder:
             self._recorder.close()
         if self.host_copy:
+            termination.alignment = None
             self.host_copy.exit_barrier.close()
         if self._control_group:
             release_group(self._control_group)
