@@ -15,7 +15,7 @@ The only cause found is a signal between `_deliver_signals`' decision and its ca
 Ctrl-C also has to wait in a job's first step, whose restore of held blocks has a collective (`test_sigint_before_the_first_step_raises_on_every_rank`).
 The stricter oracle showed a second Ctrl-C, 0.1 s after the first, ending the exit's wait for persistence; it is now ignored there for 10 s too (`test_repeated_sigint_does_not_interrupt_the_exit_handlers`).
 
-**Still open.** A rank that leaves by `sys.exit`, by a handler that raises, or by a signal that no boundary follows within 10 s, can leave another in a collective.
+**Still open.** A rank that leaves by `sys.exit`, by a handler that raises, or by a signal to only some ranks that no boundary follows within 10 s, can leave another in a collective. A signal to all of them [no longer does](bug-signal-in-a-sharded-validation.md).
 
 | Attempt | Result |
 |---|---|

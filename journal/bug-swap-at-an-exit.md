@@ -17,6 +17,12 @@ It was undone, because an independent test of the fix, by a model, found two res
 The wrong guess was that proven values make the write safe. The checksums prove what is written, but not that the program can spare what is overwritten: only `copy_progress` says so.
 A heuristic may raise or omit a block, but never writes a tensor. The result also depended on unrelated tensors on the heap, so three tests had to disable the search.
 
+**A failed attempt: a copy just before the swap.** `alternatives/swap_interception.py` watches for the first write of a parameter with a `TorchFunctionMode`, which would trigger `copy_progress`.
+It notices `copy_`, `.data =` and `load_state_dict`, but not `out=`, `swap_tensors` or `assign=True`. A step of a small transformer took 25.1, 28.5 and 28.2 ms instead of 15.2, 16.7 and 15.8 ms, alternately.
+The mode also changed the bits of an evaluation's result, and restoring such a copy would still overwrite an exchanged average.
+
+**Rejected by reasoning.** A periodic copy would bound the loss, but the counts and the evidence of later steps would declare blocks that have no data in it.
+
 **Not tried.** An exit that reads the backup in place of the module, with a check of the constants. Every check and save of an exit reads the module.
 
 **Tests.** `tests/torch_adapter/test_exit_in_swap.py` has both programs. `test_sigterm_in_a_validation_that_swaps_weights_keeps_the_steps` is an expected failure.
