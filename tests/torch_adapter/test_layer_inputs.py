@@ -235,18 +235,23 @@ class PositionEncoder(nn.Module):
         self.attention = nn.TransformerEncoderLayer(8, 2, 16, batch_first=True)
         self.output = nn.Linear(8, 8)
 
-    def forward(self, series):
-        features = self.dropout(series + self.position(torch.linspace(0, 1, 5).view(1, 5, 1)))
-        features = checkpoint(self.attention, features, use_reentrant=True)
+    def forward(self, series, is_added_inside):
+        positions = self.position(torch.linspace(0, 1, 5).view(1, 5, 1))
+        if is_added_inside:
+            arguments = series, self.dropout(positions)
+        else:
+            arguments = self.dropout(series + positions), 0
+        features = checkpoint(lambda x, y: self.attention(x + y), *arguments, use_reentrant=True)
         return self.output(self.norm(features)).mean(1)
 
 
 @pytest.mark.parametrize("row_count", [1, 8])
-def test_nested_checkpoints_are_declared_only_with_data(create_site, row_count):
+@pytest.mark.parametrize("is_added_inside", [False, True])
+def test_nested_checkpoints_are_declared_only_with_data(create_site, row_count, is_added_inside):
     site = create_site(encoder := PositionEncoder())
 
     def encode(series, _):
-        return checkpoint(encoder, series.requires_grad_(), use_reentrant=False)
+        return checkpoint(encoder, series.requires_grad_(), is_added_inside, use_reentrant=False)
 
     assert site.declare_blocks(encode, torch.randn(3, row_count, 5, 8)) == ALL_BLOCKS
     assert site.declare_blocks(encode, torch.zeros(3, row_count, 5, 8)) == {"other"}

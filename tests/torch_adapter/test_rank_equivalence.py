@@ -31,6 +31,7 @@ COUNTS = {"report": 100, "slide": 100}
 # The slides of each round. The first rank has the rows 0 to 3, and the second one the rest.
 ROUND_INPUTS = ("zeros", "last_row", "zeros", "first_row", "masked", "two_images", "blank")
 COMPILED_INPUTS = ("last_row", "zeros", "first_row")
+DROPOUT_INPUTS = ("last_row", "blank", "two_images", "zeros")
 DATA_INPUTS = {"first_row", "last_row", "two_images"}
 OPTIMIZERS = {
     "adamw": lambda parameters: torch.optim.AdamW(parameters, lr=0.01),
@@ -39,13 +40,15 @@ OPTIMIZERS = {
 
 
 class Model(nn.Module):
-    def __init__(self):
+    def __init__(self, dropout=0.0):
         super().__init__()
+        self.dropout = dropout
         self.report, self.projection = nn.Linear(8, 8), nn.Linear(8, 8)
         self.slide = nn.Sequential(nn.Linear(8, 8), nn.Tanh(), nn.Linear(8, 8))
 
     def forward(self, reports, slides, mask):
-        return self.report(reports) + self.projection(self.slide(slides)) * mask
+        features = nn.functional.dropout(self.slide(slides), self.dropout)
+        return self.report(reports) + self.projection(features) * mask
 
 
 def take_steps(model, optimizer, input_name, rows):
@@ -86,19 +89,24 @@ def run_continuously(model, site_directory, train_functions, commit_round):
 PROGRAMS = [
     *itertools.product([run_rounds, run_continuously], OPTIMIZERS, [ROUND_INPUTS]),
     (run_rounds, "adamw", COMPILED_INPUTS),
+    (run_rounds, "adamw", DROPOUT_INPUTS),
 ]
 
 
 def run_program(program, strategy, rank, site_directory, operator):
     """Return the declared blocks of each round, on the first rank."""
     run_loop, optimizer_name, input_names = program
-    model, declarations = Model(), []
+    model, declarations = Model(0.2 if input_names is DROPOUT_INPUTS else 0.0), []
     if input_names is COMPILED_INPUTS:
         model = torch.compile(model, backend="eager")
     if strategy == "ddp":
         model = nn.parallel.DistributedDataParallel(model)
     elif strategy == "fsdp2":
-        fully_shard(model, mesh=distributed.init_device_mesh("cpu", (2,)))
+        mesh = distributed.init_device_mesh("cpu", (2,))
+        if input_names is DROPOUT_INPUTS:
+            for layer in model.children():
+                fully_shard(layer, mesh=mesh)
+        fully_shard(model, mesh=mesh)
     if strategy == "zero":
         optimizer = PartitionedMasterWeights(model.parameters(), OPTIMIZERS[optimizer_name])
     else:

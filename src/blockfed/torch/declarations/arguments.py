@@ -6,6 +6,8 @@ from typing import Any
 import torch
 from torch import Tensor
 
+MAX_CHANNEL_COUNT = 4  # of a blank image, which has one value in each
+
 
 def is_data(value: Any) -> bool:
     return not is_readable(value) or not (
@@ -19,6 +21,21 @@ def get_base(value: Tensor) -> Tensor:
 
 def is_uniform(value: Tensor) -> bool:
     return value.ndim > 0 and len(value) > 1 and torch.equal(value, value[:1].expand_as(value))
+
+
+def collapse_axes(value: Tensor) -> Tensor:
+    """Keep one slice of each axis along which `value` is constant, so that sizes may differ."""
+    value = value.as_subclass(Tensor)  # MONAI's tensors raise for a slice of their batch axis
+    for axis in range(value.ndim):
+        first_slice = value.narrow(axis, 0, 1)
+        if value.shape[axis] > 1 and torch.equal(value, first_slice.expand_as(value)):
+            value = first_slice
+    return value
+
+
+def is_blank(value: Tensor, pattern: Tensor) -> bool:
+    """`pattern` is the result of `collapse_axes(value)`."""
+    return pattern.numel() <= MAX_CHANNEL_COUNT < value.numel()
 
 
 def is_readable(value: Any) -> bool:

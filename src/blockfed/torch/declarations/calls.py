@@ -27,6 +27,8 @@ class CallObserver(Protocol):
 
     def start_call(self, module: nn.Module) -> None: ...
 
+    def abort_call(self, module: nn.Module) -> None: ...
+
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None: ...
 
 
@@ -43,12 +45,16 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
     @torch.compiler.disable  # type: ignore[untyped-decorator]
     def report_eager_call(module: nn.Module, *arguments: Any) -> None:
         if (state := finalizer.peek()) is None:
-            _remove_hooks(*handles)
+            if len(arguments) == 1:  # after an exception, PyTorch iterates over the live hooks
+                _remove_hooks(*handles)
         elif torch.is_grad_enabled():
             if len(arguments) == 1:
                 state[0].start_call(module)
-            elif len(arguments) == 3:  # a call that overlaps a hook's removal omits `kwargs`
-                state[0].finish_call(module, *arguments)
+            elif len(arguments) == 3:
+                with torch._C.DisableTorchFunction():  # of modes, and of tensors such as MONAI's
+                    state[0].finish_call(module, *arguments)
+            else:  # a call that has raised, or that overlaps a hook's removal, omits `kwargs`
+                state[0].abort_call(module)
 
     def report_call(*arguments: Any) -> None:
         if torch.compiler.is_compiling():
@@ -60,7 +66,7 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
     handles: list[RemovableHandle] = []
     finalizer = weakref.finalize(observer, lambda: _remove_hooks(*handles))
     handles.append(register_module_forward_pre_hook(report_call))
-    handles.append(register_module_forward_hook(report_call, with_kwargs=True))
+    handles.append(register_module_forward_hook(report_call, with_kwargs=True, always_call=True))
     return finalizer
 
 

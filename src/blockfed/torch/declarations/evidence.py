@@ -102,11 +102,17 @@ class RoundEvidence:
 
     def find_fixed_modality(self, block: str, example_count: int) -> str | None:
         """Describe a modality of `block` whose layers read a fixed input and no other."""
-        log, shared_blocks = self._input_log, self._binding.shared_blocks
+        evidence, shared_blocks = self._select_evidence(block), self._binding.shared_blocks
+        log = evidence._input_log
         for modality in self._modalities[block]:
             blocks = set(self._list_modality_blocks(modality))
+            if evidence is not self and any(
+                InputKind.DATA in log.blocks[name].input_kinds for name in blocks
+            ):
+                continue  # the module selected the input, and may have had data in another batch
             if log.layer_inputs.has_only_fixed_inputs(blocks, example_count) and all(
-                map(self._is_recorded, blocks & shared_blocks)
+                evidence._is_recorded(name, log.layer_inputs.flow.parameter_ids)
+                for name in blocks & shared_blocks
             ):
                 return f"no layer of the modality {modality!r} read an input that varied"
         return None
@@ -269,10 +275,10 @@ class RoundEvidence:
                 return modality
         return None
 
-    def _is_recorded(self, block: str) -> bool:
-        """Return whether each trained parameter of `block` is in a module with recorded calls."""
+    def _is_recorded(self, block: str, traced_ids: Collection[int] = ()) -> bool:
+        """Return whether each trained parameter of `block` is traced, or in a recorded module."""
         modules = self._input_log.blocks[block].modules.values()
-        ids = {id(parameter) for module in modules for parameter in module.parameters()}
+        ids = {id(x) for module in modules for x in module.parameters()}.union(traced_ids)
         names, tensors = self.classifier.list_parameters(block), self._binding.tensors
         other_names = (name for name in names if id(tensors[name]) not in ids)
         return self._input_log.is_complete(block) and not self.classifier.has_trained(other_names)

@@ -23,14 +23,17 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from blockfed.site.updates.tensor_names import COMPILED_COMPONENT
 from blockfed.torch.declarations.arguments import (
+    collapse_axes,
     describe_structure,
     flatten_values,
     get_base,
+    is_blank,
     is_data,
     is_readable,
     is_uniform,
 )
 from blockfed.torch.declarations.calls import observe_calls, replay_call
+from blockfed.torch.declarations.constant_flow import is_backward_pass
 from blockfed.torch.declarations.data_flow import DataFlow
 from blockfed.torch.declarations.gradients import is_nonzero
 from blockfed.torch.declarations.layer_inputs import LayerInputs, LayerSummary, is_layer
@@ -40,12 +43,12 @@ from blockfed.torch.optim.steps import (
     is_capturing_graph,
     is_continued_step,
     list_parameters,
+    observe_step_starts,
     observe_steps,
 )
 from blockfed.torch.tensors.arrays import convert_to_array
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
-NO_BACKWARD_PASS = -1
 # The fields of `BlockCalls` that are true for a job if they are for any of its ranks.
 MERGED_FLAGS = (
     "has_data",
@@ -82,7 +85,6 @@ class BlockCalls:
     has_own_fixed_input: bool = False  # that no earlier call received or returned
     is_called_after_step: bool = False
     active_module: nn.Module | None = None
-    active_pass_id: int = NO_BACKWARD_PASS  # in which the call of `active_module` started
     on_change: Callable[[], object] | None = None  # of the result of `list_observations`
     _reported: object = None
 
@@ -151,6 +153,7 @@ class InputLog:
         self._stepped_ids: set[int] | None = None  # optimizers, since the last recorded call
         self._has_unrecorded_step = self._has_seen_capture = False
         self._has_foreign_call = self._has_foreign_step = False  # of a module outside the model
+        observe_step_starts(self)
         observe_steps(self)
 
     def is_complete(self, block: str) -> bool:
@@ -194,7 +197,9 @@ class InputLog:
         self._paths = {_get_key(module): path for path, module in model.named_modules()}
         self._index_modules(model, owners)
         self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
+        self.layer_inputs.flow.stop_tracing()
         self.layer_inputs, self._reported_layers = LayerInputs(self.data_flow.owners), None
+        self.layer_inputs.flow.is_enabled = not self.has_compiled_calls
         self._has_foreign_call = self._has_foreign_step = False
         self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
         self._data_calls = set()
@@ -216,7 +221,7 @@ class InputLog:
         round_state = vars(self).copy()
         try:
             self.start_round(binding)
-            self._step_count = 1
+            self._step_count, self.layer_inputs.flow.is_enabled = 1, True
             for signature, (key, args, kwargs) in calls.items():
                 # A loader may have reused a batch's memory.
                 self._has_unrecorded_step |= (
@@ -225,10 +230,12 @@ class InputLog:
                 self._replay_call(key, args, kwargs)
             return copy.copy(self)
         finally:
+            self.layer_inputs.flow.stop_tracing()
             vars(self).update(round_state, _remove_hooks=self._remove_hooks)
 
     def record_graph(self, graph: fx.Graph) -> None:
         self.has_compiled_calls = True
+        self.layer_inputs.flow.is_enabled = False  # each change of the modes would compile again
         self.data_flow.record_graph(graph)
 
     def summarize_calls(self) -> CallSummary:
@@ -265,12 +272,17 @@ class InputLog:
                     entry_calls.input_kinds.add(InputKind.DATA)
 
     def close(self) -> None:
+        self.layer_inputs.flow.stop_tracing()
         if self._remove_hooks:
             self._remove_hooks()
             self._remove_hooks = None
 
+    def record_step_start(self, optimizer: Optimizer) -> None:
+        self.layer_inputs.flow.stop_tracing()
+
     def record_step(self, optimizer: Optimizer) -> None:
         """Any optimizer counts, because one with master weights has no parameter of the model."""
+        self.layer_inputs.flow.stop_tracing()  # a closure's pass follows `record_step_start`
         is_observed = threading.get_ident() == self._thread_id and self._remove_hooks
         if is_observed and not is_continued_step(optimizer):
             self._step_count += 1
@@ -293,11 +305,15 @@ class InputLog:
     def start_call(self, module: nn.Module) -> None:
         if not (calls := self._module_calls.get(_get_key(module))):
             return
-        # A checkpoint's recomputation ends with an exception, which skips `finish_call`.
-        pass_id = torch._C._current_graph_task_id()
-        if calls.active_module is None or calls.active_pass_id not in (NO_BACKWARD_PASS, pass_id):
-            calls.active_module, calls.active_pass_id = module, pass_id
-            self.layer_inputs.start_outermost_call()
+        if calls.active_module is None:
+            calls.active_module = module
+            self.layer_inputs.start_outermost_call(calls.name, self._paths[_get_key(module)])
+
+    def abort_call(self, module: nn.Module) -> None:
+        """A checkpoint's recomputation ends with an exception, and a nested one may follow."""
+        if (calls := self._module_calls.get(_get_key(module))) and calls.active_module is module:
+            calls.active_module = None
+            self.layer_inputs.flow.set_call_state(False)
 
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
         calls = self._module_calls.get(key := _get_key(module))
@@ -326,7 +342,7 @@ class InputLog:
         log, path = self.layer_inputs, self._paths[_get_key(module)]
         if (
             calls.active_module is not None
-            and calls.active_pass_id != NO_BACKWARD_PASS
+            and is_backward_pass()
             and log.is_in_constant_call(calls.name, self._paths[_get_key(calls.active_module)])
         ):
             return  # a checkpoint's recomputation, whose inputs may have passed through dropout
@@ -477,7 +493,8 @@ class InputLog:
             return InputKind.UNIFORM_ACTIVATION if is_uniform(value) else InputKind.ACTIVATION
         if not value.any():
             return InputKind.ZERO if value.is_floating_point() else InputKind.ZERO_INDEXES
-        if not is_uniform(value):
+        is_compiled_row = key[1] < 0 and value.shape[:1] == (1,)  # no layer's input is seen
+        if not (is_blank(value, collapse_axes(value)) if is_compiled_row else is_uniform(value)):
             return InputKind.DATA
         first_example = self._first_examples.setdefault(key, value[0].clone())
         is_fixed = torch.equal(first_example.to(value), value[0])

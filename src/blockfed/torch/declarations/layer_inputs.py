@@ -16,7 +16,14 @@ from torch import Tensor, nn
 from torch.nn.modules.dropout import _DropoutNd
 from torch.nn.utils.parametrize import is_parametrized
 
-from blockfed.torch.declarations.arguments import is_readable, is_uniform
+from blockfed.torch.declarations.arguments import (
+    collapse_axes,
+    get_base,
+    is_blank,
+    is_readable,
+    is_uniform,
+)
+from blockfed.torch.declarations.constant_flow import ConstantFlow, is_backward_pass
 from blockfed.torch.declarations.observed_graph import (
     find_origins,
     has_origin,
@@ -26,7 +33,6 @@ from blockfed.torch.declarations.observed_graph import (
 )
 from blockfed.torch.tensors.arrays import compute_checksum, convert_to_array
 
-MAX_CHANNEL_COUNT = 4  # of a blank image, which has one value in each
 MAX_HASHED_SIZE = 1 << 18  # elements of a row that are copied to the host
 CALL_SUFFIX = "()"  # of a module's path, for its outermost calls
 
@@ -72,6 +78,9 @@ class LayerInputs:
         self._call_readings = Reading(0)  # of the layers in the current outermost call
         self._has_noise = self._has_noise_in_call = False
         self.step_count = 0
+        self.flow = ConstantFlow(owners, self._read_operand)
+        self._operand_key: ArgumentKey = "", "", 0  # of the last operand that `flow` has read
+        self._table_indexes: list[Tensor] = []  # the constant ones of the current outermost call
 
     @property
     def is_settled(self) -> bool:
@@ -85,7 +94,8 @@ class LayerInputs:
         row is a real example if only one step read it, or if `example_count` is 1.
         """
         max_reading = Reading.REPEATED_ROW if example_count > 1 else Reading.FIXED
-        max_reading = max_reading if self.varied_blocks else Reading.ZERO
+        has_row = any(Reading.FIRST_ROW in x.values() for x in self._constants.values())
+        max_reading = max_reading if self.varied_blocks or has_row else Reading.ZERO
         return (
             any(map(self._has_only_constants, blocks))
             and self.varied_blocks.isdisjoint(blocks)
@@ -103,8 +113,12 @@ class LayerInputs:
         parents = (x.removesuffix(CALL_SUFFIX) for x in self._constants[block] if CALL_SUFFIX in x)
         return any(path.startswith(f"{parent}.") for parent in parents)
 
-    def start_outermost_call(self) -> None:
+    def start_outermost_call(self, block: str, path: str) -> None:
         self._call_readings, self._has_noise_in_call = Reading(0), False
+        self._operand_key, self._table_indexes = (block, f"{path} operands", 0), []
+        if self.flow.is_active and self.is_settled:
+            self.flow.stop_tracing()
+        self.flow.set_call_state(block not in self.varied_blocks and not is_backward_pass())
 
     def record_dropout(self, module: nn.Module, output: Any) -> None:
         if isinstance(module, _DropoutNd) and module.training and module.p:
@@ -118,7 +132,15 @@ class LayerInputs:
         if Reading.VARIED not in self._call_readings:
             if isinstance(layer, nn.RNNBase):  # its integers are a packed batch's sizes and order
                 inputs = [x for x in inputs if not torch.is_tensor(x) or x.is_floating_point()]
-            self._add_call_readings(self._read_arguments(block, path, layer, inputs))
+            readings = self._read_arguments(block, path, layer, inputs)
+            if readings & CONSTANT:
+                self.flow.start_tracing(outputs, readings)
+            elif Reading.VARIED in readings and self.flow.get_mark(inputs) is None:
+                self.flow.remove_marks(outputs)
+            if readings & CONSTANT and isinstance(layer, nn.Embedding):
+                self._table_indexes += map(get_base, filter(is_readable, inputs))
+            else:
+                self._add_call_readings(readings)
             mark_observed(outputs, list_nodes(x for x in inputs if has_origin(x)))
 
     def record_outermost_call(
@@ -126,13 +148,18 @@ class LayerInputs:
     ) -> None:
         """A layer's input can differ between examples only if an argument of this call does."""
         arguments = self._read_arguments(block, path + CALL_SUFFIX, module, inputs)
+        self.flow.set_call_state(False)
+        self._operand_key = (block, f"{path} later operands", 0)
+        if arguments & CONSTANT:
+            self.flow.start_tracing(outputs, arguments)
+        is_constant = self._record_traced_constant(block, path, module, inputs, outputs)
         has_varied_output = any(is_readable(x) and _has_varied_rows(x) for x in outputs)
         if has_varied_output:
             self._add_call_readings(Reading.VARIED_ACTIVATION)
         # Data may enter without a layer, as a graph's edges do. Beside zeros, it may be a length.
         signs = self._call_readings & (Reading.VARIED_ACTIVATION | Reading.ZERO)
         has_constant_arguments = bool(inputs) and arguments in CONSTANT
-        if (
+        if not is_constant and (
             (Reading.VARIED in self._call_readings and not has_constant_arguments)
             or (Reading.VARIED in arguments and signs == Reading.VARIED_ACTIVATION)
             or (Reading.VARIED_ACTIVATION in arguments and not self._has_noise)
@@ -143,7 +170,7 @@ class LayerInputs:
             return
         mark_observed(outputs, [])
         self._has_noise |= has_varied_output
-        if arguments & ACTIVATION and path not in self._traced_paths:
+        if arguments & ACTIVATION and not (is_constant or path in self._traced_paths):
             self._traced_paths.add(path)
             parameters = filter(torch.is_tensor, chain(*map(find_origins, inputs)))
             self._sources[block] |= {self._owners.get(id(x)) for x in parameters} - {block}
@@ -170,6 +197,33 @@ class LayerInputs:
             if first_digest != digest and path in self._constants[block]:
                 self.varied_blocks.add(block)
 
+    def _record_traced_constant(
+        self, block: str, path: str, module: nn.Module, inputs: Sequence[Any], outputs: list[Any]
+    ) -> bool:
+        """Return whether the call computed all of `outputs` from a constant input and no data.
+
+        A table that is called alone, or whose fixed index is no argument, is a learned vector.
+        """
+        if not (mark := self.flow.get_mark(outputs)):
+            return False
+        base_ids = {id(get_base(x)) for x in inputs if is_readable(x)}
+        if not isinstance(module, nn.Embedding) and (
+            self._constants[block]
+            or any(self.flow.get_mark([x]) for x in inputs)
+            or not base_ids.isdisjoint(map(id, self._table_indexes))
+        ):
+            self._add_constant(block, path + CALL_SUFFIX, Reading(mark))
+            return True
+        self.flow.remove_marks(outputs)
+        return False
+
+    def _read_operand(self, value: Any) -> int | None:
+        """Compare it with the operand of the same index in earlier calls of the last module."""
+        block, path, index = self._operand_key
+        self._operand_key = block, path, index - 1
+        reading = self._read_value(self._operand_key, value)
+        return reading if reading in CONSTANT else None
+
     def _has_only_constants(self, block: str) -> bool:
         has_other_input = block in self.varied_blocks or self._sources[block]
         return bool(self._constants[block]) and not has_other_input
@@ -191,9 +245,9 @@ class LayerInputs:
             if Reading.VARIED in union:
                 self._constants[block].pop(path, None)
             return union & ~CONSTANT
-        if isinstance(module, nn.Embedding):  # with a fixed index, it is a learned vector
-            return Reading(0)
         reading = max(tensor_readings)
+        if isinstance(module, nn.Embedding) or self.flow.get_mark(filter(torch.is_tensor, inputs)):
+            return reading  # a learned vector, or the result of a constant that is recorded
         if path.endswith(CALL_SUFFIX) or reading <= Reading.FIXED or not self._has_noise_in_call:
             self._add_constant(block, path, reading)
         return reading
@@ -213,11 +267,11 @@ class LayerInputs:
             elif _has_varied_rows(value):
                 self._varied_keys.add(key)
             else:
-                pattern = _collapse_axes(value.detach()).resolve_conj().resolve_neg().flatten()
+                pattern = collapse_axes(value.detach()).resolve_conj().resolve_neg().flatten()
                 prefix = convert_to_array(pattern[:MAX_HASHED_SIZE]).tobytes()
                 digest = xxhash.xxh3_64_intdigest(prefix), int(compute_checksum(pattern))
-                is_blank = pattern.numel() <= MAX_CHANNEL_COUNT < value.numel()
-                reading = Reading.FIXED if is_blank or is_uniform(value) else Reading.FIRST_ROW
+                is_fixed = is_blank(value, pattern) or is_uniform(value)
+                reading = Reading.FIXED if is_fixed else Reading.FIRST_ROW
         elif not isinstance(value, int | float | str):
             self._varied_keys.add(key)
         if key in self._varied_keys:
@@ -238,12 +292,3 @@ def is_layer(module: nn.Module) -> bool:
 
 def _has_varied_rows(value: Tensor) -> bool:
     return value.ndim > 0 and len(value) > 1 and not is_uniform(value)
-
-
-def _collapse_axes(value: Tensor) -> Tensor:
-    """Keep one slice of each axis along which `value` is constant, so that sizes may differ."""
-    for axis in range(value.ndim):
-        first_slice = value.narrow(axis, 0, 1)
-        if value.shape[axis] > 1 and torch.equal(value, first_slice.expand_as(value)):
-            value = first_slice
-    return value

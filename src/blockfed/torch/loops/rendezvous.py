@@ -153,6 +153,9 @@ class _BroadcastCheck:
         self._held.is_ignoring_steps = True
         self._held = None
 
+    def abort_call(self, module: nn.Module) -> None:
+        pass
+
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
         pass
 
