@@ -263,3 +263,14 @@ def test_tensor_subclass_is_read_as_a_plain_tensor(create_site):  # noqa: F811
 
     assert site.declare_blocks(encode, generate_batches([1] * 3)) == ALL_BLOCKS
     assert site.declare_blocks(encode, [torch.ones(1, 8)] * 3) == {"other"}
+
+
+def test_trace_causes_no_second_compilation(create_site):  # noqa: F811
+    site, graphs = create_site(encoder := Encoder(0.2)), []
+    torch.compiler.reset()
+    encoder.output = nn.Sequential(encoder.output, nn.Tanh())
+    encoder.output.forward = lambda rows: encoder.output[0](rows).tanh()
+    encoder.output.compile(backend=lambda graph, _: graphs.append(graph) or graph)
+
+    assert site.declare_blocks(lambda x, _: encoder(x), generate_batches([1] * 3)) == ALL_BLOCKS
+    assert len(graphs) == 1

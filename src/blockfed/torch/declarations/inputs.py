@@ -199,7 +199,9 @@ class InputLog:
         self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
         self.layer_inputs.flow.stop_tracing()
         self.layer_inputs, self._reported_layers = LayerInputs(self.data_flow.owners), None
-        self.layer_inputs.flow.is_enabled = not self.has_compiled_calls
+        self.layer_inputs.flow.is_enabled = not self.has_compiled_calls and not any(
+            x._compiled_call_impl or COMPILED_COMPONENT in x._modules for x in model.modules()
+        )
         self._has_foreign_call = self._has_foreign_step = False
         self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
         self._data_calls = set()
