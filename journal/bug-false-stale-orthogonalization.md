@@ -17,7 +17,8 @@ matrix. Accepting every inexact jump beside an adapter's reset would admit a che
 in a random step: the check missed the same 49 before and after.
 
 **Still open.** The merge of a factored adapter raises if it returns the base to within 5% of an earlier state, because the samples do not show the
-factors' product. Approximate and 16-bit orthogonalizations, and other projections, still need `unchecked_tensors`.
+factors' product. Requiring an exact copy beside a reset was tried: of 30 programs, false errors fell from 17 to 0, but a stale base that was restored
+just before the merge was missed in 30 instead of 14. Approximate and 16-bit orthogonalizations, and other projections, still need `unchecked_tensors`.
 
 **Cost.** CPU time of an SGD step over 150 small square layers, alternately on a loaded machine: 14.1, 12.7 and 14.8 ms against 3.9, 4.1 and 2.9 ms in
 a job's first 64 steps, and 3.2, 4.5 and 3.6 ms against 3.3, 4.7 and 3.0 ms afterwards. It has not run on a GPU.

@@ -19,3 +19,13 @@ Raising for every block without a call refused a model that uses its parameters 
 The manual of 0.4.0 allowed the loop on rank 0 alone, and promised nothing about the other ranks' inputs. One read of a gradient and one of an input in each step are gone.
 
 **Tests.** `test_placeholder_beside_an_unknown_rank_raises` and the next three in `tests/torch_adapter/test_evidence.py`. They replace those of the inference, and three expected failures.
+
+**Rechecked** by another model, with two DDP ranks and the loop on rank 0, at a site of each release:
+
+| Slides | 0.4.0 | 0.4.1 |
+|---|---|---|
+| On both ranks; or on rank 1, with the block named | Declared | Declared |
+| On rank 1 only | Declared | Raises |
+| Zeros on both ranks, with an L2 term in the loss; or a mean image on both | **Declared** | Raises |
+
+Rank 0 has the same calls in the last two rows, and a nonzero gradient in each, so the error is what prevents the wrong value.

@@ -52,7 +52,17 @@ that for states that are many steps apart. The rule now skips values within the 
 in-place constraints. None raised only with the rule, and none without a constraint raised at all. Runs of 200 to 300 steps in each round reproduced the early-stopping error in 1 of 38 seeds before its fix, and in none after it.
 
 It also showed an open bug, which 0.3.0 has too. A normalization or centering still raises in two cases (`test_normalization_beside_a_checkpoint_or_unused_rows_is_not_stale`). By reading: in rows without a gradient, the earlier
-state is itself such an edit of the version, so the test is inconclusive; and a restore of the round's own checkpoint counts as another edit, which cancels the exemption. No fix was tried: each would also exempt some stale checkpoints.
+state is itself such an edit of the version, so the test is inconclusive; and a restore of the round's own checkpoint counts as another edit, which cancels the exemption. A 16-bit tensor fails the test by its rounding.
+
+Three fixes were then built. Each passed its expected failure and the other tests of checkpoints and constraints. Each also ran 120 random programs with a constraint, without and with a stale checkpoint, in a block of one 16 by 16 layer:
+
+| Fix | False errors, before and after | Missed checkpoints, before and after |
+|---|---|---|
+| An edit within the range since the load cancels no exemption | 35, 12 | 9, 10 |
+| A match is conclusive even if a stale state is such an edit | 35, 23 | 9, 15 |
+| The tolerance is two roundings of the tensor's dtype (in bfloat16) | 101, 36 | 10, 15 |
+
+None was adopted, because each admits a wrong value to remove an error that `unchecked_tensors` avoids.
 
 **What remains is undecidable.** Take any earlier checkpoint C, and a constraint set whose nearest point to the loaded version is C.
 A program that restores C and one that projects onto that set write the same values at the same time, and may continue with the same

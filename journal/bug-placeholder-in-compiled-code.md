@@ -31,3 +31,7 @@ bias by `g`. One step on the single real example x gives the same values and the
 
 **Regression.** A later independent test, by a model, found that images with a constant border raised: only the first 256
 columns were read. A hit is now confirmed on all columns. Test: `test_constant_border_is_no_blank_image`.
+
+**Another attempt.** A prototype ran compiled code under `torch.compiler.set_stance("force_eager")` until each block had read data. It left out zeros, blanks and a mean image for a timm ViT,
+in a compiled function under SGD and after `module.compile()`, and needs none of the signs above. It was not adopted: the first step of every round ran uncompiled, and so did every step of a round with
+placeholders. A program that fits in memory only when compiled would fail, and the stance holds for the whole process. The false error for a constant first state stays open for the same reason.

@@ -35,11 +35,11 @@ Now an activation is constant only if its autograd graph leads to recorded calls
 Taking every varied argument for data was simpler, but would commit zeros that an encoder with dropout selects from a whole batch.
 The graph does not tell a scalar or a padding mask from data, so a placeholder beside one is declared, as in 0.4.0. A single float8 row also raised `NotImplementedError`.
 
-A further independent test, by a model, raised for such data before a reentrant checkpoint inside a non-reentrant one, because the graph ended at the reentrant node.
-It now continues through those of the node's arguments that have a parameter, as for a layer. A leaf is left to the recomputation, since a placeholder may require a gradient.
+A further independent test, by a model, raised for such data in a reentrant checkpoint inside a non-reentrant one. The outer recomputation ends with an exception, so its call stayed open and hid
+the layers of the inner one. The hook now also runs after an exception, which replaces the comparison of backward passes. Following the reentrant node's arguments fixed only half of the cases, and was removed.
 
 **What remains.** One row that is not blank may be a real example, so it is declared if one step read it or the count is 1. An input that varies
-beside the placeholder is data if a layer reads it. So is the noise of functional or frozen dropout, in an encoder that also gets a varying argument.
+beside the placeholder is data if a layer reads it. [A trace](bug-placeholder-through-operations.md) has since closed the cases of noise.
 
 **Cost.** Only the first step of a round, or two with batches of one row; no difference showed in later ones. For a tiny ViT on one thread of a busy CPU, three
 alternating runs gave 16-23 ms before and 16-21 ms after for that step with 8 rows, and 14-21 ms and 18-27 ms with one row. A round of placeholders reads each

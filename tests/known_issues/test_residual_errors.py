@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 from torch.testing import assert_close
 
+from blockfed.site.updates.master_weights import infer_base_dtype
 from blockfed.site.updates.rounding import round_base
 from blockfed.torch.boundaries.storage import PrivateStore
+from tests.client.test_master_weights import SCHEMA, draw_tensors, round_tensors
 from tests.torch_adapter.models import copy_state
 from tests.torch_adapter.test_shared_site_directory import Process
 
@@ -28,3 +30,11 @@ def test_private_training_between_two_jobs_is_kept(tmp_path):
     PrivateStore(tmp_path).restore_tensors(process.tensors)
 
     assert_close(copy_state(process.model), expected_state)
+
+
+def test_cast_of_master_weights_is_inferred_after_large_steps():
+    generator = np.random.default_rng(0)
+    base, steps = draw_tensors(generator, 1, 0.1), draw_tensors(generator, 0, 0.03)
+    masters = {name: x + steps[name] for name, x in round_tensors(base, "BF16").items()}
+
+    assert infer_base_dtype(SCHEMA, base.get, masters, ["model"]) == "BF16"

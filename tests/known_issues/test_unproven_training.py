@@ -35,17 +35,13 @@ def test_placeholder_beside_varying_positions_is_left_out(create_site):  # noqa:
     assert site.declare_blocks(encode, [torch.zeros(4, 8)] * 3) == {"other"}
 
 
-@expect_failure("the noise may be the other argument's data")
-def test_placeholder_in_a_whole_batch_is_left_out_after_frozen_dropout(create_site):  # noqa: F811
-    site = create_site(encoder := Encoder(0.2))
-    encoder.stem.requires_grad_(False)
+@expect_failure("one row in one step may be a real example")
+def test_patterned_placeholder_in_a_single_row_is_left_out(create_site):  # noqa: F811
+    site = create_site(encoder := Encoder(0))
 
-    def encode(rows, other):
-        return encoder({"xray": rows, "other": other})
-
-    if site.declare_blocks(encode, generate_batches([4] * 3)) != ALL_BLOCKS:
+    if site.declare_blocks(lambda x, _: encoder(x), generate_batches([4] * 3)) != ALL_BLOCKS:
         pytest.fail("the round with data was not declared")
-    assert site.declare_blocks(encode, [PLACEHOLDERS["blank"].repeat(4, 1)] * 3) == {"other"}
+    assert site.declare_blocks(lambda x, _: encoder(x), [PLACEHOLDERS["mean"]]) == {"other"}
 
 
 @expect_failure("an operand between the layers may be data")

@@ -34,7 +34,7 @@ class ConstantFlow(TorchFunctionMode):
 
     def __init__(self, model_ids: Container[int], read_operand: Callable[[Any], int | None]):
         """`read_operand` returns the mark of an input by its values, or None if it is data."""
-        super().__init__()  # type: ignore[no-untyped-call]
+        super().__init__()
         self.is_enabled = True
         self.parameter_ids: set[int] = set()  # that an operation has applied to a constant
         self._is_in_call = False

@@ -33,9 +33,9 @@ def has_unobserved_input(values: Iterable[Any]) -> bool:
     nodes = list_nodes(values)
     seen_nodes = set(nodes)
     for node in nodes:
-        if _is_reentrant_checkpoint(node):  # its recomputation reads the other arguments
-            input_nodes = [x for x, _ in node.next_functions if x and has_origin(x)]
-        elif (input_nodes := node.metadata.get(METADATA_KEY)) is None:
+        if _is_reentrant_checkpoint(node):
+            continue  # it runs without gradients, and its recomputation is recorded
+        if (input_nodes := node.metadata.get(METADATA_KEY)) is None:
             input_nodes = [x for x, _ in node.next_functions]
             is_data_leaf = hasattr(node, "variable") and not isinstance(node.variable, nn.Parameter)
             if is_data_leaf or None in input_nodes or _has_saved_index(node.__class__):
@@ -51,14 +51,13 @@ def has_origin(value: Any) -> bool:
 
 
 def find_origins(value: Any) -> Iterator[object]:
-    """Yield the parameters in the autograd graph of a tensor or node, the nearest first.
+    """Yield the parameters in the autograd graph of `value`, the nearest first.
 
     A reentrant checkpoint hides its parameters, so its node is yielded instead.
     """
     if isinstance(value, nn.Parameter) and value.requires_grad:
         yield value
-    root = value if hasattr(value, "next_functions") else getattr(value, "grad_fn", None)
-    nodes = [root] if root else []
+    nodes = [node] if (node := getattr(value, "grad_fn", None)) else []
     seen_nodes = set(nodes)
     for node in nodes:
         if isinstance(variable := getattr(node, "variable", None), nn.Parameter):
