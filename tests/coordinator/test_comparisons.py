@@ -66,6 +66,24 @@ def test_versions_stay_until_their_ledgers_are_read(monkeypatch):
     asyncio.run(scenario())
 
 
+def test_completed_comparison_releases_no_version_that_a_restore_has_retained(monkeypatch):
+    async def scenario():
+        store = create_evaluated_store(mock.AsyncMock())
+        store.state = store.state.replace(best_versions=tuple(AUCS))
+        store.evaluation_history.has_timed_out.set()
+
+        task = asyncio.create_task(store.complete_comparisons())
+        async with asyncio.timeout(60):
+            while store.state.best_versions != (40,):
+                await asyncio.wait([task], timeout=0.01)
+        task.cancel()
+
+        assert store.state.retained_versions == [*AUCS, 120]
+
+    monkeypatch.setattr(evaluations, "COMMIT_READ_TIMEOUT_SECONDS", 60)
+    asyncio.run(scenario())
+
+
 @pytest.mark.parametrize(("number", "expected"), [(2, [1, 40, 120]), (41, [40, 80, 120])])
 def test_unreadable_ledger_keeps_only_its_version(monkeypatch, number, expected):
     async def before_read(read_number):

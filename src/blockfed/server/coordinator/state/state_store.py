@@ -508,7 +508,12 @@ class StateStore:
             best_numbers = self.evaluation_history.select_best_versions(comparison, state, parent)
             if not best_numbers.issuperset(self.state.best_versions):
                 with contextlib.suppress(RequestError):  # the next commit releases them
-                    await self.apply_retention()
+                    await self._save_best_versions()
+
+    @serialize_requests
+    async def _save_best_versions(self) -> None:
+        """Apply no other limit: a restore retains further versions until the first commit."""
+        await self._save_state(await self._update_retention(self.round.parent))
 
     async def save_records(self, records: Mapping[str, Record]) -> None:
         """Store `records` by key. No decision reads them, so this needs no lock."""
