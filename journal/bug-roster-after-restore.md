@@ -8,6 +8,9 @@
 
 **Fix.** A revocation also records the name, in `revoked-sites/`, and a roster skips it until `site invite NAME`. A field in `revocations.json` would stop older releases.
 
-**Cost.** One empty file for each revoked site. Only the directory that revoked the site knows its name, and none from before 0.4.1.
+**What it missed,** as another model's test showed: a named operator's directory had the name, but only the first directory can invite. A session now sends each such name that the registry lacks,
+and the leader stores it as a revoked site. That is a new endpoint, because `site revoke` must refuse a mistyped name.
+
+**Cost.** One empty file for each revoked site. No directory knows the names that a release before 0.4.1 revoked.
 
 **Test.** `tests/operations/test_roster_after_restore.py`.
