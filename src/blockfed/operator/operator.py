@@ -294,7 +294,7 @@ class Operator(OperatorSession):
         self, config_path: str | Path, model_path: str | Path, timeout: float | None = None
     ) -> int:
         """Append the configuration's new blocks, and return the number of the version that does."""
-        coroutine = extend_model(self._leader, Path(config_path), Path(model_path))
+        coroutine = extend_model(self._leader, self.directory, Path(config_path), Path(model_path))
         return self.run_coroutine(coroutine, timeout)
 
     def export_version(

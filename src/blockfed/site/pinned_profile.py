@@ -7,7 +7,6 @@ loss of one removes no pin.
 
 import asyncio
 import logging
-from collections import defaultdict
 from pathlib import Path
 from typing import Annotated
 
@@ -15,6 +14,7 @@ from blockfed.client.fetch import Profile, fetch_profile
 from blockfed.model.layout import Layout
 from blockfed.model.record import OMIT_IF_EMPTY, Digest, Record
 from blockfed.model.schema import Schema, SchemaExtension, format_names
+from blockfed.model.schema_changes import find_changed_blocks
 from blockfed.site.highest_version import read_highest_version
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.storage.files import hold_file_lock
@@ -129,27 +129,12 @@ def _read_stored_profile(site_directory: Path) -> _StoredProfile | None:
 
 
 def _find_changed_blocks(stored: _StoredProfile, schema: Schema) -> set[str]:
-    """An appended block may be absent, but none of its tensors may return in another block."""
-    blocks = _describe_blocks(schema)
-    changed_blocks = {block.name for block in stored.pinned_schema.blocks} - blocks.keys()
-    extensions = *stored.extensions, *stored.lost_extensions
-    pinned_parts: list[Schema | SchemaExtension] = [stored.pinned_schema, *extensions]
-    for pinned in pinned_parts:
-        for name, description in _describe_blocks(pinned).items():
-            if blocks.get(name, description) != description:
-                changed_blocks.add(name)
-        for name in pinned.tensors.keys() & schema.tensors.keys():
-            is_table_removed = name in pinned.lookup_tables and name not in schema.lookup_tables
-            if is_table_removed or schema.tensors[name].block != pinned.tensors[name].block:
-                changed_blocks.add(pinned.tensors[name].block)
-    return changed_blocks
-
-
-def _describe_blocks(schema: Schema | SchemaExtension) -> dict[str, list[object]]:
-    """Return what decides the values that leave the site, by block."""
-    blocks: dict[str, list[object]] = defaultdict(list)
-    for block in schema.blocks:
-        blocks[block.name].append(block.private)
-    for name, tensor in sorted(schema.tensors.items()):
-        blocks[tensor.block].append((name, tensor.dtype, tensor.shape, tensor.kind))
-    return blocks
+    """Only an appended block may be absent."""
+    names = {block.name for block in stored.pinned_schema.blocks}
+    names -= {block.name for block in schema.blocks} | {t.block for t in schema.tensors.values()}
+    pinned_parts: list[Schema | SchemaExtension] = [
+        stored.pinned_schema,
+        *stored.extensions,
+        *stored.lost_extensions,
+    ]
+    return names | find_changed_blocks(pinned_parts, schema)
