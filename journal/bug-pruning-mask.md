@@ -21,6 +21,11 @@ The wrong guess was that the binding and three lookups by path were all that dep
 **Rejected by reasoning.** An error at the first masked step would stop programs that call `prune.remove` in time. Sending the masked values would subtract whole weights from
 the version in every round, and the merge would need a second set of values.
 
+**A second attempt: plain names during blockfed's calls.** `alternatives/detached_pruning_mask.py` renames each pruned parameter back around the callback's `finish_step` and exit, and then recomputes the masked weights.
+One site's layer trained for six epochs, to a loss of 0.13, also beside `WeightAveraging`, and to 0.21 with the default rewind. An evaluation in `on_version` raised `AttributeError`, because it runs inside that call, without the masks.
+It was not adopted: `copy_progress` and the exit after a signal would need the same renaming, the hooks in a step still see the other names, and the three programs above were not run again.
+The rewind passed only because that site joined at the weights that Lightning had copied. It is the most promising lead.
+
 **No error at the start.** `FederationCallback` could refuse Lightning's own `ModelPruning` before any training. But two jobs with that very class and constant arguments are exact today: one whose module calls
 `prune.remove` in `on_train_epoch_end`, and one of a single epoch that lists it first (`test_model_pruning_works_if_no_snapshot_sees_a_mask`). Nothing shows before training whether a hook will remove the mask, so it was left out.
 
