@@ -34,7 +34,7 @@ A replay of a compiled module uses the same record; it had shown the placeholder
 | One patterned row that one step reads | A round with one real example |
 
 Remembering that a layer read data in an earlier round would refuse the first of those programs, and misses a job's first round. It was not built.
-Not attempted: stochastic depth outside any module's call, and a trainable token table that is a block of its own.
+Stochastic depth outside any module's call is such a mask too: there, random numbers may be a program's synthetic data.
 
 **Right programs.** 50 encoders of the earlier tests, and 37 in six modes, gave no new error or omission. Of 25 further architectures (Transformers, timm, torchvision, MONAI) that got the whole batch, all were declared
 with data, and had bitwise equal losses under the trace. All were left out with placeholders, except for Mixtral with empty reports.

@@ -274,3 +274,29 @@ def test_trace_causes_no_second_compilation(create_site):  # noqa: F811
 
     assert site.declare_blocks(lambda x, _: encoder(x), generate_batches([1] * 3)) == ALL_BLOCKS
     assert len(graphs) == 1
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_empty_text_is_left_out_after_a_table_that_is_called_alone(create_site, row_count):  # noqa: F811
+    site = create_site(
+        layers := nn.ModuleList([nn.Embedding(100, 8), nn.GRU(8, 8, batch_first=True)])
+    )
+
+    def encode(rows, other):
+        features = functional.dropout(layers[0](convert_to_tokens(rows)), 0.2)
+        site.model.other(other)
+        return layers[1](features)[0].mean(1)
+
+    assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
+    for placeholder in PLACEHOLDERS.values():
+        batches = [placeholder.repeat(row_count, 1)] * 3
+        assert site.declare_blocks(encode, batches) == {"other"}
+        assert site.declare_blocks(encode, [torch.randn(row_count, 8), *batches]) == ALL_BLOCKS
+
+
+def test_unreadable_operand_fails_no_operation(create_site):  # noqa: F811
+    site = create_site(encoder := Encoder(0))
+    packed = torch.ones(2, 4, dtype=torch.uint8).view(torch.bits8)
+    encoder.apply_output = lambda features: features + packed.view(torch.uint8).flatten()
+
+    assert site.declare_blocks(lambda x, _: encoder(x), generate_batches([1] * 3)) == ALL_BLOCKS

@@ -4,6 +4,7 @@ A tensor is marked if it was computed only from constants, the model's tensors a
 It then holds no data, however its rows differ. An operation that is not seen marks nothing.
 """
 
+import contextlib
 import threading
 from collections.abc import Callable, Container, Iterable
 from typing import Any
@@ -92,7 +93,8 @@ class ConstantFlow(TorchFunctionMode):
             marks = [self._get_tensor_mark(x) for x in operands]  # before an in-place change
         result = func(*args, **kwargs)
         if not name.startswith(UNTRACED_SOURCES):
-            with torch._C.DisableTorchFunction():
+            # The values of a packed dtype cannot be compared, which leaves the result unmarked.
+            with torch._C.DisableTorchFunction(), contextlib.suppress(NotImplementedError):
                 self._record_operation(
                     operands, marks, args[0] if name == "__setitem__" else result
                 )

@@ -76,7 +76,7 @@ class LayerInputs:
         self._varied_keys: set[ArgumentKey] = set()
         self._traced_paths: set[str] = set()
         self._call_readings = Reading(0)  # of the layers in the current outermost call
-        self._has_noise = self._has_noise_in_call = False
+        self._has_noise = self._has_noise_in_call = self._has_traced_table = False
         self.step_count = 0
         self.flow = ConstantFlow(owners, self._read_operand)
         self._operand_key: ArgumentKey = "", "", 0  # of the last operand that `flow` has read
@@ -116,7 +116,7 @@ class LayerInputs:
     def start_outermost_call(self, block: str, path: str) -> None:
         self._call_readings, self._has_noise_in_call = Reading(0), False
         self._operand_key, self._table_indexes = (block, f"{path} operands", 0), []
-        if self.flow.is_active and self.is_settled:
+        if self.flow.is_active and self.is_settled and not self._has_traced_table:
             self.flow.stop_tracing()
         self.flow.set_call_state(block not in self.varied_blocks and not is_backward_pass())
 
@@ -202,10 +202,14 @@ class LayerInputs:
     ) -> bool:
         """Return whether the call computed all of `outputs` from a constant input and no data.
 
-        A table that is called alone, or whose fixed index is no argument, is a learned vector.
+        A table is a learned vector if its fixed index is no argument, or if it is called alone with
+        one index in each row. With a sequence, the module that reads its output has the constant.
         """
         if not (mark := self.flow.get_mark(outputs)):
             return False
+        if isinstance(module, nn.Embedding) and any(x.shape[1:-1].numel() > 1 for x in outputs):
+            self._has_traced_table = True
+            return True
         base_ids = {id(get_base(x)) for x in inputs if is_readable(x)}
         if not isinstance(module, nn.Embedding) and (
             self._constants[block]
