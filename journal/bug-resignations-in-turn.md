@@ -7,7 +7,8 @@
 **Cause.** A leader resigned for a follower, but the next election was open. A former leader defers for only 30 s, and the distant replica was the slowest.
 
 **Fix.** The leader writes the follower's name into the leader key. A replica that finds its own name, with an epoch that it has not led, takes over at once.
-If it does not, the others do after the leader timeout. This serves all three reasons to resign for a follower: groups, accumulators and persisted chunks.
+If it does not, the others do after the leader timeout. This serves all reasons to resign for a follower: groups, accumulators, persisted chunks and the mask service.
+Our first fix missed the last of these, which another independent test, by a model, showed.
 The follower is drawn at random among those that qualify, so that one which cannot lead does not exclude another.
 
 A `successor` field was rejected on paper: a replica of 0.4.0 refuses unknown fields, so it would help only after an upgrade.

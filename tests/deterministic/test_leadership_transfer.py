@@ -10,8 +10,8 @@ from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_region_blame import block_links
 
 
-def run_with_five_replicas(scenario):
-    config = create_region_config()
+def run_with_five_replicas(scenario, is_masked=False):
+    config = create_region_config(is_masked)
     locations = {"replica-3": "us", "replica-4": "eu"}
     config = replace(
         config, probe=config.probe.replace(replica_count=5), locations=config.locations | locations
@@ -44,6 +44,25 @@ def test_only_follower_that_reaches_every_group_leads_the_next_term():
 
     previous = []
     run_with_five_replicas(scenario)
+
+
+def test_only_follower_that_reaches_the_mask_service_leads_the_next_term():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        cluster = simulation.cluster
+        for offset in (1, 2, 3):
+            epoch = get_context(simulation).leadership.epoch
+            successor = cluster.replicas[cluster.replicas.index(cluster.find_leader()) - offset]
+            others = [node for node in cluster.replicas if node is not successor]
+            block_links(simulation, others, cluster.mask_nodes)
+
+            await simulation.wait_for_progress()
+
+            assert cluster.find_leader() is successor
+            assert get_context(simulation).leadership.epoch == epoch + 1
+            cluster.fabric.blocked_until.clear()
+
+    run_with_five_replicas(scenario, is_masked=True)
 
 
 def test_another_replica_leads_if_the_successor_crashes():

@@ -51,8 +51,9 @@ from blockfed.server.coordinator.rules.dominant_sites import (
 from blockfed.server.coordinator.rules.envelopes import compute_scales
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
 from blockfed.server.coordinator.voiding import refuse_accepted_updates
+from blockfed.server.coordinator.workers.worker_probes import select_follower
 from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_timeout
-from blockfed.server.metadata.leadership import LeadershipLostError
+from blockfed.server.metadata.leadership import LeadershipTransferError
 
 MONITOR_INTERVAL_SECONDS = 2
 HINT_SECONDS_PER_SITE = 2e-4  # between two searches for new envelopes
@@ -260,11 +261,15 @@ async def monitor_mask_service(context: LeaderContext, masks: MaskClient) -> NoR
     others = [replica for replica in context.replicas if replica.node != context.leadership.replica]
     while True:
         await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
-        if masks.is_unavailable and any(await run_all(map(has_access, others))):
+        if not masks.is_unavailable:
+            continue
+        results = zip(others, await run_all(map(has_access, others)), strict=True)
+        if follower := select_follower([replica.node for replica, result in results if result]):
             try:
                 await masks.fetch_limits()  # the service may have returned in the meantime
             except RequestError as error:
-                raise LeadershipLostError(f"{error.detail}; another replica reaches it") from None
+                message = f"{error.detail}; another replica reaches it"
+                raise LeadershipTransferError(message, follower) from None
 
 
 async def _send_seal(masks: MaskClient, request: SealRequest) -> Sequence[SectionId]:
