@@ -12,6 +12,7 @@ from blockfed.protocol.control import GET_SNAPSHOT
 from blockfed.protocol.rpc import Empty
 from blockfed.testing import LocalCluster
 from tests.control.harness import run_command
+from tests.dashboard.test_monitoring import fetch_page
 from tests.support import wait_until, write_init_inputs
 
 TIMEOUT = 60
@@ -96,6 +97,17 @@ def test_site_is_named_but_still_counted(cluster):
         "flipped" in value and key.startswith("agreement/")
         for key, value in cluster.operator.call(GET_SNAPSHOT, Empty(), TIMEOUT).values.items()
     )
+
+
+def test_metric_of_the_alert_names_no_site(cluster, tmp_path):
+    run_command(cluster, "monitoring", "prometheus", tmp_path / "monitor")
+
+    text = "".join(
+        fetch_page(tmp_path / "monitor", node.address, "/metrics")[1] for node in cluster.replicas
+    )
+
+    assert "flipped" not in text
+    assert "blockfed_site_disagrees 1.0" in text.splitlines()
 
 
 def test_quarantine_outlasts_a_failover_and_a_rollback_until_it_is_undone(cluster):

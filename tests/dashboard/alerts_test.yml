@@ -57,13 +57,13 @@ tests:
   - name: a site with an agreement alert
     interval: 1m
     input_series:
-      - {series: 'blockfed_site_disagrees{federation="f",site="a"}', values: 1 stale}
+      - {series: 'blockfed_site_disagrees{federation="f"}', values: 1 stale}
     alert_rule_test:
       - eval_time: 0m
         alertname: BlockfedSiteDisagrees
         exp_alerts:
-          - exp_labels: {federation: f, site: a, severity: warning}
-            exp_annotations: {summary: The updates of a disagree with those of the other sites.}
+          - exp_labels: {federation: f, severity: warning}
+            exp_annotations: {summary: A site's updates disagree with the others'. `blockfed status` names it.}
       - {eval_time: 1m, alertname: BlockfedSiteDisagrees}
   - name: only the replica that stays behind
     interval: 1m

@@ -8,6 +8,8 @@ import torch
 from safetensors.torch import load_file, save_file
 from torch import nn
 
+from blockfed import ConfigurationError
+from blockfed.client.version_file import BASE_VERSION_KEY
 from blockfed.model.config import Settings, parse_config
 from blockfed.model.extension import build_extension
 from blockfed.model.layout import Layout
@@ -50,7 +52,7 @@ def train_module(module):
 
 
 def export_adapters(model, layout, directory, monkeypatch):
-    monkeypatch.setattr(adapters, "build_version_metadata", lambda version: {})
+    monkeypatch.setattr(adapters, "build_version_metadata", lambda version: {BASE_VERSION_KEY: "1"})
     version = SimpleNamespace(tensors={k: v.numpy() for k, v in model.state_dict().items()})
     adapters.write_adapters(directory, adapters.read_adapter_index(layout), layout.schema, version)
     return directory
@@ -100,3 +102,26 @@ def test_tensors_that_a_plain_file_adds_to_an_adapted_module_are_exported(tmp_pa
 
     expected = model.head.state_dict(prefix="head.")
     torch.testing.assert_close(load_file(path / adapters.OTHER_FILE_NAME), expected)
+
+
+@pytest.mark.parametrize("has_new_adapter", [False, True])
+def test_export_refuses_a_directory_in_which_it_would_leave_another_versions_file(
+    tmp_path, monkeypatch, has_new_adapter
+):
+    model = nn.ModuleDict({"xray": build_adapted_module()})
+    config = CONFIG.replace('"*.0.*", "*.1.*"', '"xray.*"')
+    schema = build_schema(*write_model_file(model, tmp_path, config, False))
+    path = export_adapters(model, Layout(schema, ()), tmp_path / "out", monkeypatch)
+    model["head"] = build_adapted_module() if has_new_adapter else nn.Linear(4, 1)
+    inputs = write_model_file(model, tmp_path, config + NEW_BLOCK, False)
+    layout = Layout(schema, (build_extension(schema, Settings(), *inputs),))
+    build_adapted_module().save_pretrained(path / "checkpoint-1")  # not an export
+    export_adapters(model, layout, path, monkeypatch)
+    contents = {file: file.read_bytes() for file in path.rglob("*.safetensors")}
+    del model["head"]
+    train_module(model["xray"])
+
+    with pytest.raises(ConfigurationError, match="from an earlier export"):
+        export_adapters(model, Layout(schema, ()), path, monkeypatch)
+
+    assert {file: file.read_bytes() for file in path.rglob("*.safetensors")} == contents

@@ -72,7 +72,9 @@ def create_invitations(
         registry = operator.get_registry(timeout)
         if roster:
             names = [site.name for site in registry.sites]
-            entries = _select_new_entries(read_roster(roster, registry.modalities, names), registry)
+            names_without_modality = {site.name for site in registry.sites if not site.modalities}
+            entries = read_roster(roster, registry.modalities, names, names_without_modality)
+            entries = _select_new_entries(entries, registry)
             entries = _remove_revoked_entries(entries, list_revoked_names(directory))
         else:
             entry = _build_single_entry(str(name), modalities, weight_multiplier, registry)

@@ -1,13 +1,13 @@
 """Writes a version's PEFT adapters in the layout of `PeftModel.save_pretrained`."""
 
 import json
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from pathlib import Path
 from typing import Any
 from urllib.parse import quote
 
 from blockfed.client.version_cache import Version
-from blockfed.client.version_file import build_version_metadata
+from blockfed.client.version_file import BASE_VERSION_KEY, build_version_metadata
 from blockfed.errors import ConfigurationError
 from blockfed.model.adapters import (
     ADAPTERS_KEY,
@@ -18,7 +18,7 @@ from blockfed.model.adapters import (
 from blockfed.model.layout import Layout
 from blockfed.model.schema import Schema, format_names
 from blockfed.storage.files import create_directory, write_file_durably
-from blockfed.storage.model_file import write_safetensors
+from blockfed.storage.model_file import ModelFile, write_safetensors
 
 ADAPTER_FILE_NAME = "adapter_model.safetensors"
 OTHER_FILE_NAME = "other_tensors.safetensors"
@@ -59,15 +59,10 @@ def read_adapter_index(layout: Layout) -> AdapterIndex:
 
 def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version: Version) -> None:
     """Each adapter also has the base's changed tensors, such as batch-norm statistics."""
-
-    def write_tensors(path: Path, names: Mapping[str, str]) -> None:
-        headers = {key: schema.tensors[name] for key, name in names.items()}
-        metadata = {"format": "pt", **build_version_metadata(version)}
-        write_safetensors(path, headers, lambda key: version.tensors[names[key]], metadata)
-
     names = {name: name for name in version.tensors}
     names |= {alias: name for alias, name in schema.file_metadata.items() if name in names}
-    create_directory(directory)
+    names_by_path: dict[Path, dict[str, str]] = {}
+    configs: dict[Path, bytes] = {}
     for prefix, module in index.modules.items():
         # Such a base differs from the pretrained one, and with these tensors either one fits.
         has_residual_base = any(_has_residual_base(x.config) for x in module.adapters.values())
@@ -82,14 +77,14 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
             )
         }
         for adapter_name, adapter in module.adapters.items():
-            path = _create_subdirectory(directory, prefix.removesuffix("."))
-            path = path if adapter_name == "default" else _create_subdirectory(path, adapter_name)
+            path = _get_subdirectory(directory, prefix.removesuffix("."))
+            path = path if adapter_name == "default" else _get_subdirectory(path, adapter_name)
             adapter_names = {key: name for key, name in adapter.tensor_names.items() if name}
-            write_tensors(path / ADAPTER_FILE_NAME, changed_names | adapter_names)
+            names_by_path[path / ADAPTER_FILE_NAME] = changed_names | adapter_names
             # PEFT repeats the initialization at each load, which would change the base again.
             overrides = {INITIALIZATION_KEY: True} if _has_residual_base(adapter.config) else {}
             config = json.dumps(adapter.config | overrides, indent=2).encode()
-            write_file_durably(path / "adapter_config.json", config)
+            configs[path / "adapter_config.json"] = config
     # An extension's file without an index can add tensors under an adapted module's prefix.
     prefixes, modules = tuple(index.modules), index.modules.values()
     indexed_names: set[str | None] = {name for m in modules for name in m.base_digests}
@@ -99,7 +94,27 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
         for key, name in names.items()
         if not key.startswith(prefixes) or name not in indexed_names
     }:
-        write_tensors(directory / OTHER_FILE_NAME, other_names)
+        names_by_path[directory / OTHER_FILE_NAME] = other_names
+    _check_earlier_export(directory, names_by_path)
+    metadata = {"format": "pt", **build_version_metadata(version)}
+    for path, file_names in names_by_path.items():
+        create_directory(path.parent)
+        headers = {key: schema.tensors[name] for key, name in file_names.items()}
+        arrays = {key: version.tensors[name] for key, name in file_names.items()}
+        write_safetensors(path, headers, arrays.__getitem__, metadata)
+    for path, config in configs.items():
+        write_file_durably(path, config)
+
+
+def _check_earlier_export(directory: Path, new_paths: Container[Path]) -> None:
+    """Raise if a file that blockfed exported would remain beside `new_paths`."""
+    patterns = OTHER_FILE_NAME, *("*/" * depth + ADAPTER_FILE_NAME for depth in range(3))
+    for path in (path for pattern in patterns for path in directory.glob(pattern)):
+        if path not in new_paths and BASE_VERSION_KEY in ModelFile(path).metadata:
+            raise ConfigurationError(
+                f"{path} is from an earlier export, and this version would not replace it; "
+                "export to an empty directory"
+            )
 
 
 def _has_residual_base(config: Mapping[str, Any]) -> bool:
@@ -108,6 +123,6 @@ def _has_residual_base(config: Mapping[str, Any]) -> bool:
     return isinstance(method, str) and method.lower() not in BASE_PRESERVING_INITIALIZATIONS
 
 
-def _create_subdirectory(directory: Path, name: str) -> Path:
+def _get_subdirectory(directory: Path, name: str) -> Path:
     """Escape `name`, which comes from the model file. An empty one returns `directory`."""
-    return create_directory(directory / quote(name, safe="").replace("..", "%2E%2E"))
+    return directory / quote(name, safe="").replace("..", "%2E%2E")

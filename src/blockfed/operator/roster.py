@@ -1,7 +1,7 @@
 """Reads a roster: a CSV table of sites, as spreadsheets save it."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from pathlib import Path
 
 from pydantic import ValidationError
@@ -38,12 +38,16 @@ class RosterEntry(Record):
 
 
 def read_roster(
-    path: Path, known_modalities: Sequence[str], site_names: Iterable[str] = ()
+    path: Path,
+    known_modalities: Sequence[str],
+    site_names: Iterable[str] = (),
+    names_without_modality: Container[str] = (),
 ) -> list[RosterEntry]:
     try:
         if path.stat().st_size > MAX_ROSTER_BYTES:
             raise ConfigurationError(f"a roster has at most {MAX_ROSTER_BYTES} bytes")
-        return parse_roster(path.read_text("utf-8-sig"), known_modalities, site_names)
+        text = path.read_text("utf-8-sig")
+        return parse_roster(text, known_modalities, site_names, names_without_modality)
     except UnicodeDecodeError as error:
         raise ConfigurationError(f"{path} is not UTF-8 ({error}); save it as CSV UTF-8") from None
     except (ConfigurationError, OSError) as error:
@@ -51,11 +55,15 @@ def read_roster(
 
 
 def parse_roster(
-    text: str, known_modalities: Sequence[str], site_names: Iterable[str] = ()
+    text: str,
+    known_modalities: Sequence[str],
+    site_names: Iterable[str] = (),
+    names_without_modality: Container[str] = (),
 ) -> list[RosterEntry]:
     """Return one entry for each row below the header, unless its `state` is `revoked`.
 
-    Other columns are ignored. `site_names` are the federation's existing sites.
+    Other columns are ignored. `site_names` are the federation's existing sites, and
+    `names_without_modality` those of them whose rows need no modality.
     """
     spellings = {name.lower(): name for name in site_names}
     delimiter, _, header, rows = find_table(text, _is_header, "`name` and `modalities`")
@@ -74,6 +82,8 @@ def parse_roster(
                 continue
             values = {field: cells[index] for field, index in column_indexes.items()}
             entry = _parse_row(values, delimiter, known_modalities)
+            if known_modalities and not (entry.modalities or entry.name in names_without_modality):
+                raise ConfigurationError(f"the row of {entry.name!r} has no modality")
             if entries.setdefault(entry.name.lower(), entry) is not entry:
                 raise ConfigurationError(f"site {entry.name!r} is listed twice")
             check_letter_case(entry.name, spellings)
@@ -118,8 +128,6 @@ def _parse_row(
     values: dict[str, str], delimiter: str, known_modalities: Sequence[str]
 ) -> RosterEntry:
     modalities = parse_modalities(values["modalities"], known_modalities)
-    if known_modalities and not modalities:
-        raise ConfigurationError(f"the row of {values['name']!r:.100} has no modality")
     multiplier = values.get("weight_multiplier") or "1"
     if len(numbers := set(parse_number(multiplier, delimiter).values())) > 1:
         raise ConfigurationError(

@@ -42,10 +42,10 @@ groups:
         annotations:
           summary: Region {{ $labels.region }} accepts no uploads.
       - alert: BlockfedSiteDisagrees
-        expr: max by (federation, site) (blockfed_site_disagrees) == 1
+        expr: max by (federation) (blockfed_site_disagrees) == 1
         labels: {severity: warning}
         annotations:
-          summary: The updates of {{ $labels.site }} disagree with those of the other sites.
+          summary: A site's updates disagree with the others'. `blockfed status` names it.
       - alert: BlockfedReplicaLagging
         expr: >-
           max by (federation) (blockfed_latest_version)

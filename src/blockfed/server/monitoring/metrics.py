@@ -108,8 +108,7 @@ def _collect_round(context: LeaderContext) -> Iterator[Metric]:
     )
     yield _build_gauge("sites", "Enrolled sites.", len(state_store.sites))
     alerts = state_store.agreements.find_alerts(state_store.sites)
-    flags = dict.fromkeys(alerts, 1) or {"": 0}
-    yield _build_gauges("site_disagrees", "1 for a site with an agreement alert.", "site", flags)
+    yield _build_gauge("site_disagrees", "1 while a site has an agreement alert.", bool(alerts))
     worker_count = sum(len(a.placement.workers) for a in context.list_assignments())
     yield _build_gauge("assigned_workers", "Worker processes that own chunks.", worker_count)
     yield _build_gauges("round_updates", "In the open round.", "state", count_updates(context))

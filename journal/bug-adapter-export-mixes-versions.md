@@ -1,0 +1,13 @@
+# An adapter export left another version's files
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**Symptom.** A version from before an extension was exported into a later version's directory. The later `other_tensors.safetensors` stayed beside the earlier adapter.
+
+**Cause.** An export replaced only the files that its own version has.
+
+**Fix.** It lists its files first, and raises before it writes if another file with blockfed's metadata would remain. Deleting those files was rejected: a subdirectory may be a separate export that its owner keeps.
+
+**Cost.** The parent directory of an export is refused as well.
+
+**Test.** `test_export_refuses_a_directory_in_which_it_would_leave_another_versions_file`.
