@@ -6,8 +6,8 @@
 
 **Cause.** An export replaced only the files that its own version has.
 
-**Fix.** It lists its files first, and raises before it writes if another file with blockfed's metadata would remain. Deleting those files was rejected: a subdirectory may be a separate export that its owner keeps.
+**Fix.** It deletes that file, and raises before it writes if another exported adapter would remain. Deleting those was rejected: a subdirectory may be a separate export that its owner keeps.
 
 **Cost.** The parent directory of an export is refused as well.
 
-**Test.** `test_export_refuses_a_directory_in_which_it_would_leave_another_versions_file`.
+**Test.** `test_export_leaves_no_file_of_another_version`.

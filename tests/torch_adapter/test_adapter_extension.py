@@ -105,9 +105,7 @@ def test_tensors_that_a_plain_file_adds_to_an_adapted_module_are_exported(tmp_pa
 
 
 @pytest.mark.parametrize("has_new_adapter", [False, True])
-def test_export_refuses_a_directory_in_which_it_would_leave_another_versions_file(
-    tmp_path, monkeypatch, has_new_adapter
-):
+def test_export_leaves_no_file_of_another_version(tmp_path, monkeypatch, has_new_adapter):
     model = nn.ModuleDict({"xray": build_adapted_module()})
     config = CONFIG.replace('"*.0.*", "*.1.*"', '"xray.*"')
     schema = build_schema(*write_model_file(model, tmp_path, config, False))
@@ -121,7 +119,10 @@ def test_export_refuses_a_directory_in_which_it_would_leave_another_versions_fil
     del model["head"]
     train_module(model["xray"])
 
-    with pytest.raises(ConfigurationError, match="from an earlier export"):
+    if has_new_adapter:
+        with pytest.raises(ConfigurationError, match="from an earlier export"):
+            export_adapters(model, Layout(schema, ()), path, monkeypatch)
+        assert {file: file.read_bytes() for file in path.rglob("*.safetensors")} == contents
+    else:
         export_adapters(model, Layout(schema, ()), path, monkeypatch)
-
-    assert {file: file.read_bytes() for file in path.rglob("*.safetensors")} == contents
+        assert set(contents) - set(path.rglob("*")) == {path / adapters.OTHER_FILE_NAME}

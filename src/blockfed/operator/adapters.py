@@ -96,6 +96,7 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
     }:
         names_by_path[directory / OTHER_FILE_NAME] = other_names
     _check_earlier_export(directory, names_by_path)
+    (directory / OTHER_FILE_NAME).unlink(missing_ok=True)
     metadata = {"format": "pt", **build_version_metadata(version)}
     for path, file_names in names_by_path.items():
         create_directory(path.parent)
@@ -107,8 +108,8 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
 
 
 def _check_earlier_export(directory: Path, new_paths: Container[Path]) -> None:
-    """Raise if a file that blockfed exported would remain beside `new_paths`."""
-    patterns = OTHER_FILE_NAME, *("*/" * depth + ADAPTER_FILE_NAME for depth in range(3))
+    """Raise if an adapter that blockfed exported would remain beside `new_paths`."""
+    patterns = ("*/" * depth + ADAPTER_FILE_NAME for depth in range(3))
     for path in (path for pattern in patterns for path in directory.glob(pattern)):
         if path not in new_paths and BASE_VERSION_KEY in ModelFile(path).metadata:
             raise ConfigurationError(
