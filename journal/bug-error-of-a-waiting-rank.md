@@ -8,6 +8,7 @@
 `torchrun` then ended rank 0 before it printed its traceback, and named the waiting rank as the root cause. With 120M parameters, the program's `ZeroDivisionError` was nowhere in the output; with 0.4.0 it was.
 
 **Fix.** The waiting rank first leaves the loop, so that the shards are saved. It then waits in a collective that the other rank never joins, and raises with Gloo's reason. The oracle's exemption is deleted.
+Seeds 9311, 57021 and 57023 then passed, with 72 jobs each. So did 36 jobs that were all planned to end this way.
 
 **Found beside it.** In a continuous block, a rank that left by an exception did not switch a schedule-free optimizer to the mode of the load. If rank 0 left by `sys.exit` at the same boundary, it committed
 shards of two modes: 0.75 and 0.875 for equal training. Every rank now switches. A rank that waits at the block's end also counts as an orderly exit, so rank 0 submits the steps instead of dropping them.

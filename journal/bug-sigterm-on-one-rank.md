@@ -11,6 +11,7 @@ If the program or the trainer handles the signal, only the leaving rank sets a f
 
 **Not run.** With NCCL, a rank's exit may block rank 0 instead of raising there. The steps after a handled signal are then still lost.
 
-**Cost.** One read of the store every 0.5 s on rank 0, and a clock read in each step.
+**Cost.** One read of the store every 0.5 s on rank 0, and a clock read in each step. On two CPU ranks under DDP, the median `finish_step` of a tiny model took 0.65, 0.68 and 0.65 ms,
+against 0.64, 0.64 and 0.62 ms with 0.4.0, alternately.
 
 **Tests.** `tests/torch_adapter/test_sigterm_on_one_rank.py`.
