@@ -88,9 +88,13 @@ class PrivateTrainer:
         self._has_logged_stop = False
 
     def take_step(self) -> bool:
-        """Charge the budget durably, then train. Returns False, without a step, at the budget."""
+        """Charge the budget durably, then train. Returns False, without a step, at the budget.
+
+        A step that raises after its charge stays charged, since the error may depend on a patient.
+        """
         mechanism = self._guard.mechanism
         self._gradients.validate_model()
+        self._guard.raise_recorded_changes()
         self._guard.verify_optimizer()
         if not self._ledger.charge_step(mechanism):
             if not self._has_logged_stop:

@@ -49,6 +49,9 @@ class ModelGuard:
     def verify_tensors(self) -> None:
         changes = self._compute_checksums().items() - self._checksums.items()
         self._changed_names.update(name for name, _ in changes)
+        self.raise_recorded_changes()
+
+    def raise_recorded_changes(self) -> None:
         if self._changed_names:
             raise PolicyError(
                 f"the tensors {format_names(self._changed_names)} changed without the noise of "

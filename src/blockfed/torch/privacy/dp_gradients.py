@@ -2,23 +2,21 @@
 
 import logging
 import math
-import warnings
 from collections.abc import Callable, Sequence
 
 import numpy as np
 import torch
-from opacus import GradSampleModule
-from opacus.grad_sample import GradSampleHooks
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
+from torch.nn.modules.instancenorm import _InstanceNorm
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.site.privacy.policy import PolicyError
 from blockfed.torch.optim.steps import list_parameters
+from blockfed.torch.privacy.dp_hooks import BatchHooks
 from blockfed.torch.privacy.dp_random import sample_noise
 
-HOOKS_ATTRIBUTE = "_blockfed_grad_sample_hooks"
 # Relative differences between Opacus's weighted rows and autograd's gradient.
 MAX_ROW_ERROR = 3e-5  # above it, autograd computes this batch
 MAX_ROUNDING_ERROR = 1e-3  # above it, every later batch too
@@ -45,22 +43,44 @@ class ClippedGradients:
         self._model, self._optimizer, self._max_grad_norm = model, optimizer, max_grad_norm
         self._noise_deviation = noise_multiplier * max_grad_norm
         self.validate_model()
-        self._hooks = _attach_hooks(model)
-        self._hooks.disable_hooks()
-        self._modules, self._parameters = list(model.modules()), list(model.parameters())
+        self._hooks, self._parameters = BatchHooks(model), list(model.parameters())
         self._sums: dict[Tensor, Tensor] = {}  # by trained parameter
         self._uses_opacus = True
-        self._clear_samples()
+        self._clear_gradients()
+        try:
+            self._hooks.prepare_layers()
+        except Exception as error:  # Opacus copies each layer for which it has no formula
+            self._disable_opacus(f"Opacus cannot prepare a layer ({type(error).__name__})")
 
     def validate_model(self) -> None:
+        """Refuse what is known to fail without reading a patient, and so without a charge."""
+        layers = dict(self._model.named_modules())
         if paths := [
             path
-            for path, layer in self._model.named_modules()
+            for path, layer in layers.items()
             if isinstance(layer, _BatchNorm) and (layer.training or layer.running_var is None)
         ]:
             raise PolicyError(
                 f"the batch-norm layers {format_names(paths)} use batch statistics, which mix "
                 "patients and bypass the noise; use GroupNorm, or freeze their statistics"
+            )
+        if paths := [
+            path
+            for path, layer in layers.items()
+            if isinstance(layer, _InstanceNorm) and layer.training and layer.track_running_stats
+        ]:
+            raise PolicyError(
+                f"the instance-norm layers {format_names(paths)} would change running_mean and "
+                "running_var without the noise; create them with track_running_stats=False"
+            )
+        if paths := [
+            path
+            for path, layer in layers.items()
+            if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.max_norm is not None
+        ]:
+            raise PolicyError(
+                f"the embeddings {format_names(paths)} would rescale the rows that patients use "
+                "without the noise; create them with max_norm=None"
             )
         if dtypes := {p.dtype for p in self._list_trained_parameters()} - {
             torch.float32,
@@ -85,8 +105,7 @@ class ClippedGradients:
                 rows = [gradient.nan_to_num(0, 0, 0)[None] for gradient in gradients]
                 self._accumulate_rows(rows, self._compute_factors(_compute_row_norms(rows)))
         finally:
-            self._hooks.disable_hooks()
-            self._clear_samples()
+            self._clear_gradients()
 
     def set_noisy_gradients(self, expected_batch_size: float) -> None:
         """Every parameter gets noise, also if no sampled patient reached it."""
@@ -102,37 +121,41 @@ class ClippedGradients:
 
     def _add_rows(self, compute_losses: LossFunction, indexes: Sequence[int]) -> bool:
         """Add Opacus's rows, or return False if they are not the patients' gradients."""
-        self._hooks.enable_hooks()
-        losses = _run_forward(compute_losses, indexes)
-        if not losses.requires_grad:  # these patients reach no trained parameter
-            return True
         try:
-            scale = 1 if self._hooks.loss_reduction == "sum" else 1 / len(indexes)
-            torch.autograd.backward(losses, torch.full_like(losses, scale), retain_graph=True)
-            self._hooks.disable_hooks()
-            rows = [_get_patient_rows(parameter, len(indexes)) for parameter in self._sums]
-            norms = _compute_row_norms(rows)
-            factors = self._compute_factors(norms)
-            # After clipping, so that one large gradient cannot hide an error in another row.
-            weights = factors * _sample_check_weights(len(indexes)).to(factors)
-            difference = self._measure_difference(rows, losses, weights)
-            norm = float((weights * norms).norm())
-        except (RuntimeError, ValueError, IndexError):  # a real fault is raised by the fallback
-            difference, norm = math.inf, 0
-        finally:
-            self._hooks.disable_hooks()
+            with self._hooks.attach_hooks():
+                losses = _run_forward(compute_losses, indexes)
+                if not losses.requires_grad:  # these patients reach no trained parameter
+                    return True
+                torch.autograd.backward(losses, torch.ones_like(losses), retain_graph=True)
+                self._hooks.disable_hooks()
+                rows = [_get_patient_rows(parameter, len(indexes)) for parameter in self._sums]
+                norms = _compute_row_norms(rows)
+                factors = self._compute_factors(norms)
+                # After clipping, so that one large gradient cannot hide an error in another row.
+                weights = factors * _sample_check_weights(len(indexes)).to(factors)
+                difference = self._measure_difference(rows, losses, weights)
+                norm = float((weights * norms).norm())
+        except ConfigurationError:  # a reduced loss would pass for one patient
+            raise
+        except Exception as error:  # the fallback raises it again, unless Opacus caused it
+            self._disable_opacus(
+                f"a batch raised {type(error).__name__} with Opacus's hooks, which support no "
+                "in-place change of a layer's output, nn.LSTM, nn.GRU or nn.MultiheadAttention"
+            )
+            return False
         if difference <= MAX_ROW_ERROR * norm < math.inf:
             self._accumulate_rows(rows, factors)
             return True
         if difference > MAX_ROUNDING_ERROR * norm:  # False for NaN
-            self._uses_opacus = False
-            logger.warning(
+            self._disable_opacus(
                 "Opacus's per-patient gradients differ from autograd's, as if a layer's rows are "
-                "not the patients, a parameter is used outside its layer, or autocast rounds "
-                "them; compute_losses now gets one patient at a time, which is slower"
+                "not the patients, a parameter is used outside its layer, or autocast rounds them"
             )
-        self._clear_samples()
         return False
+
+    def _disable_opacus(self, reason: str) -> None:
+        self._uses_opacus = False
+        logger.warning("%s; compute_losses now gets one patient at a time, which is slower", reason)
 
     def _measure_difference(self, rows: list[Tensor], losses: Tensor, weights: Tensor) -> float:
         """Return the distance of the weighted rows from the gradient of the weighted losses."""
@@ -142,8 +165,7 @@ class ClippedGradients:
 
     def _compute_gradients(self, losses: Tensor, weights: Tensor | None) -> list[Tensor]:
         """Reentrant checkpointing supports `backward`, but not `autograd.grad`."""
-        for parameter in self._parameters:
-            parameter.grad = None
+        self._clear_gradients()
         if losses.requires_grad:
             torch.autograd.backward(losses, weights)
         return [torch.zeros_like(x) if x.grad is None else x.grad.to_dense() for x in self._sums]
@@ -155,34 +177,9 @@ class ClippedGradients:
         for total, values in zip(self._sums.values(), rows, strict=True):
             total += _sum_rows(values, factors)
 
-    def _clear_samples(self) -> None:
-        """Opacus keeps the state of a layer call that the loss omits, and adds it to later rows."""
+    def _clear_gradients(self) -> None:
         for parameter in self._parameters:
             parameter.grad = None
-            vars(parameter).update(grad_sample=None, _forward_counter=0)
-            vars(parameter).pop("_current_grad_sample", None)
-        for module in self._modules:
-            if module._backward_hooks:
-                vars(module).pop("activations", None)
-                vars(module).pop("max_batch_len", None)
-
-
-def _attach_hooks(model: nn.Module) -> GradSampleHooks:
-    """Opacus hooks only the layers that are trainable now, so each trainer replaces the hooks."""
-    # Opacus needs only the gradients of outputs, which is the case that PyTorch warns about.
-    warnings.filterwarnings("ignore", "Full backward hook is firing", module=r"blockfed\.")
-    if isinstance(model, GradSampleModule):
-        return model
-    if previous_hooks := vars(model).pop(HOOKS_ATTRIBUTE, None):
-        previous_hooks.remove_hooks()
-    try:
-        vars(model)[HOOKS_ATTRIBUTE] = GradSampleHooks(model, loss_reduction="sum")
-    except (NotImplementedError, ValueError) as error:
-        raise ConfigurationError(
-            "Opacus cannot hook the model; freeze each layer that has buffers, or pass the "
-            f"GradSampleModule that wraps the model: {error}"
-        ) from error
-    return vars(model)[HOOKS_ATTRIBUTE]
 
 
 def _run_forward(compute_losses: LossFunction, indexes: Sequence[int]) -> Tensor:
