@@ -21,6 +21,8 @@ so the column of physicians was sent. A second row that alone has the names in i
 and requiring a heading in each column would refuse the index column that pandas writes. A further test found that one label `Hernia` beside a column `Hernia` is refused too.
 Requiring that row to have more cells than the first, or as many and no number, was undone: a wide title, or a heading such as `2023`, then sent the wrong column again.
 The two rows have the same form, but the rows above them do not: the row is now data if three rows above it recur below it, with the same kinds of cells and the same texts in the named columns.
+Another test, by a model, passed that rule with three titles such as `Year:,2026,` above rows with a missing value, and the wrong column was sent. A row without text in the requested
+columns now recurs only if its other texts do, except for digits (`test_numeric_titles_are_no_rows_with_a_missing_value`). That refuses one more table: unique text in each row, beside one remark that equals a heading.
 It is data too if all of its other cells recur with other digits, and one is text such as `0.png`. Otherwise nothing separates `7,Hernia,1` from the header `2022,Hernia,2023`, and the refusal stays. Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
 
 Letting the other columns decide `1.504` was not built: a column of codes such as `250.00` would then make a German count 1,000 times too low, without a message.

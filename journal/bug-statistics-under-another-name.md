@@ -37,8 +37,14 @@ These are the features that the last rule omits, in one random sample of each si
 **Cost.** A new flag is omitted if its counts are within 10 of a flag that the report has dropped; the warning says to report both. In three alternating runs, a report of 60 features with bins took
 0.46 to 0.56 instead of 0.19 CPU seconds for 3,000 rows, and 4.6 to 4.8 instead of 2.9 to 3.1 for 100,000. Two tests had nested flags as their example of unrelated ones, and now permute them.
 
+**A regression,** found by an independent test, by a model. `hiv` was reported, and then only `smoker`, which had equal counts and so took over its history. One corrected value of `hiv` was then sent.
+The former name now keeps its summaries in `former_features`. A plain copy would not do: that name would no longer be compared with the later summaries of the new one.
+`test_flag_keeps_its_history_after_another_with_equal_counts` failed before.
+
 **Still open.**
 
+- A new flag is omitted if its counts are within 10 of an earlier summary of a flag that has since changed, even if both are reported. Ignoring the summaries of reported names would
+  send the old column under a new name with one change. Comparing both columns by row could separate them only after at most 10 corrections; that was not built.
 - A computed feature that is sent without its source, or whose cell follows only from several features or from moments. The history has no rows, and they may be reordered between reports.
 - A feature that release 0.4.0 reported has no fingerprint until it is reported again under its name.
 - Two summaries between which 11 values changed can differ by 1 in a cell. Requiring 0 or 11 in every cell would stop each update of a table with a rare category, whatever else was corrected.

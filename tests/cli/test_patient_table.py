@@ -137,6 +137,25 @@ def test_several_titles_are_no_data(tmp_path, titles):
         read_columns(path, [], ["code"])
 
 
+@pytest.mark.parametrize("stages", [("", "I", "II"), ("", "1", "2")])
+@pytest.mark.parametrize("last_cell", ["", "2"])
+def test_numeric_titles_are_no_rows_with_a_missing_value(tmp_path, stages, last_cell):
+    titles = "".join(f"{x},{last_cell}\n" for x in ("Year:,2026", "Ward:,3", "Beds:,40"))
+    rows = "".join(f"P{i},{1 + i % 4},{stages[i % 3]}\n" for i in range(30))
+    (path := tmp_path / "patients.csv").write_text(f"By:,Stage,\n{titles}Id,Visits,Stage\n{rows}")
+
+    with pytest.raises(ConfigurationError, match="lines 1 and 5 both"):
+        read_columns(path, [], ["Stage"])
+
+
+def test_one_label_beside_unique_text_may_equal_a_heading(tmp_path):
+    expected = [str(int(i == 17)) for i in range(30)]
+    rows = [f"{'x' * (i + 1)},{'Hernia' if i == 17 else 'Mass'},{expected[i]}" for i in range(30)]
+    (path := tmp_path / "patients.csv").write_text("\n".join(["Image,Finding,Hernia", *rows]))
+
+    assert read_columns(path, [], ["Hernia"]) == {"Hernia": expected}
+
+
 def test_category_of_a_single_column_may_equal_its_heading(tmp_path):
     (path := tmp_path / "patients.csv").write_text("Smoker\nsmoker\nno\n")
 

@@ -20,3 +20,15 @@ def test_computed_feature_in_a_later_report_reveals_no_small_cell(tmp_path):
     summaries = first.report.features | second.report.features
     cells = {label: n for x in summaries.values() for label, n in x.cells.items()}
     assert cells.get("60..", 0) - cells.get("True", 0) != 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.parametrize("corrected_count", [41, 70])
+def test_added_flag_is_sent_beside_a_corrected_one(tmp_path, corrected_count):
+    indexes = np.arange(200)
+    first = prepare_report(tmp_path, {"xray": 200}, {"edema": indexes < 40}, None)
+    write_record(tmp_path / HISTORY_FILE_NAME, first.history)
+
+    features = {"edema": indexes < corrected_count, "smoker": np.roll(indexes < 47, 30)}
+
+    assert "smoker" in prepare_report(tmp_path, {"xray": 200}, features, None).report.features

@@ -262,7 +262,8 @@ def test_renamed_feature_reveals_no_single_value(report_values, tmp_path, caplog
         pytest.param([{"a": 15}, {"b": 16}], "", id="renamed"),
         pytest.param([{"a": 15}, {"a": 16, "b": 16}], "a", id="copied"),
         pytest.param([{"a": 15, "c": 15}, {"b": 16, "d": 15}], "d", id="beside_equal_counts"),
-        pytest.param([{"a": 15}, {"b": 15}, {"a": 16}], "", id="renamed_twice"),
+        pytest.param([{"a": 15}, {"b": 15}, {"c": 16}], "", id="renamed_twice"),
+        pytest.param([{"a": 15}, {"b": 15}, {"b": 30}, {"a": 31}, {"a": 31}], "", id="returned"),
         pytest.param([{"a": 15}, {"b": 26}], "b", id="enough_changes"),
         pytest.param([{"a": 15, "c": 17}, {"b": 15, "d": 17}], "bd", id="only_renamed"),
         pytest.param([{"a": 15}, {"a": 15, "b": 17}], "ab", id="added"),
@@ -278,6 +279,17 @@ def test_flag_under_a_new_name_reveals_no_single_value(tmp_path, reports, expect
         write_record(tmp_path / HISTORY_FILE_NAME, prepared.history)
 
     assert "".join(prepared.report.features) == expected_names
+
+
+@pytest.mark.parametrize("last_counts", [{"a": 16}, {"a": 16, "b": 15}, {"b": 15, "a": 16}])
+def test_flag_keeps_its_history_after_another_with_equal_counts(tmp_path, last_counts):
+    for counts in ({"a": 15}, {"b": 15}, last_counts, last_counts):
+        features = {name: np.roll(np.arange(100) < n, 20 * ord(name)) for name, n in counts.items()}
+        prepared = prepare_report(tmp_path, {"xray": 100}, features, None)
+        write_record(tmp_path / HISTORY_FILE_NAME, prepared.history)
+
+        assert prepared.report.features.keys() == counts.keys()
+        assert all(sorted(x.cells.values()) == [15, 85] for x in prepared.report.features.values())
 
 
 @pytest.mark.parametrize("values", [VALUES, [*range(50, 70)] * 5], ids=["distinct", "score"])

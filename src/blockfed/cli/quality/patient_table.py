@@ -83,7 +83,7 @@ def _check_single_header(table: Table, rows: Sequence[Row], names: Sequence[str]
         if not (
             other_line_numbers
             or _has_data_form(table, rows, line_number, indexes)
-            or _follows_data(table, rows, line_number, named_indexes)
+            or _follows_data(table, rows, line_number, indexes, named_indexes)
         ):
             raise ConfigurationError(
                 f"lines {table.header_line_number} and {line_number} both name the columns; "
@@ -108,20 +108,29 @@ def _has_data_form(
     )
 
 
-def _follows_data(table: Table, rows: Sequence[Row], line_number: int, indexes: set[int]) -> bool:
+def _follows_data(
+    table: Table,
+    rows: Sequence[Row],
+    line_number: int,
+    indexes: Sequence[int],
+    named_indexes: set[int],
+) -> bool:
     """Return whether rows above `line_number` recur below it, which no title does.
 
     Two rows match if their empty cells and numbers are in the same columns, and their texts in the
-    columns `indexes` are equal.
+    columns `named_indexes` are equal. Without text in the columns `indexes`, as in `Ward:,3,`,
+    their other texts may differ only in digits.
     """
 
     def describe_row(cells: Sequence[str]) -> tuple[object, ...]:
+        has_label = any(cells[i] and not parse_number(cells[i], table.delimiter) for i in indexes)
+        patterns = [bool(x) if has_label else _DIGITS.sub("0", x) for x in cells]
         return tuple(
-            float if parse_number(x, table.delimiter) else x if i in indexes else bool(x)
+            float if parse_number(x, table.delimiter) else x if i in named_indexes else patterns[i]
             for i, x in enumerate(cells)
         )
 
-    rows = [row for row in rows[: 2 * MAX_TITLE_ROW_COUNT] if any(row[1][i] for i in indexes)]
+    rows = [row for row in rows[: 2 * MAX_TITLE_ROW_COUNT] if any(row[1][i] for i in named_indexes)]
     later_rows = {describe_row(cells) for number, cells in rows if number > line_number}
     matches = (describe_row(cells) in later_rows for number, cells in rows if number < line_number)
     return sum(matches) >= MIN_MATCHING_ROW_COUNT

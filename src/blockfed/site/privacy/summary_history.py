@@ -69,6 +69,8 @@ class _LegacyHistory(Record):
 
 class SummaryHistory(Record):
     features: dict[str, tuple[_Release, ...]] = {}  # the last sent one first
+    # Of names whose history a new name took over; equal counts may have been a coincidence.
+    former_features: dict[str, tuple[_Release, ...]] = {}
 
 
 def read_history(site_directory: Path) -> SummaryHistory:
@@ -88,11 +90,11 @@ def release_summaries(
 ) -> tuple[dict[str, FeatureSummary], SummaryHistory]:
     """Return what may be sent for the results of `convert_values`, and the new history."""
     keys = {name: (_compute_fingerprint(x), len(x)) for name, x in features.items()}
-    groups = dict(history.features)
+    groups, former_groups = dict(history.features), dict(history.former_features)
     for name in (name for name in features if name not in history.features):
         old_names = (x for x in groups if x not in features and groups[x][0].describes(*keys[name]))
         if (old_name := next(old_names, None)) is not None:  # only its name has changed
-            groups[name] = groups.pop(old_name)
+            groups[name] = former_groups[old_name] = groups.pop(old_name)
     # A new name may continue any summary whose values this report no longer has under their name.
     predecessors = [
         release
@@ -101,7 +103,7 @@ def release_summaries(
         if not (name in keys and release.describes(*keys[name]))
         and (release.summary.cells or release.summary.moments)
     ]
-    history, summaries = SummaryHistory(features=groups), {}
+    history, summaries = SummaryHistory(features=groups, former_features=former_groups), {}
     minimum = policy.get_min_cell_count()
     sent_cells = {
         name: assign_cells(features[name], groups[name][0].edges, groups[name][0].summary)
@@ -130,7 +132,10 @@ def release_summaries(
             )
             continue
         summaries[name], sent_cells[name] = releases[0].summary, cells
-        history = SummaryHistory(features=history.features | {name: releases})
+        former_groups = {key: x for key, x in former_groups.items() if key != name}
+        history = SummaryHistory(
+            features=history.features | {name: releases}, former_features=former_groups
+        )
     return summaries, history
 
 
@@ -152,6 +157,7 @@ def _select_release(
         else x
         for x in history.features.get(name, ())
     ]
+    releases += [x for x in history.former_features.get(name, ()) if x not in releases]
     similar = [x for x in releases if _is_similar(x, fingerprint, len(values), minimum)]
     reusable = [x for x in similar if x.policy_limits == limits]
     release = next((x for x in reusable if x.edges == edges), None)
