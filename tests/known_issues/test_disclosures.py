@@ -1,6 +1,5 @@
 """What versions and uploads reveal under the default settings. See docs/known-issues.md."""
 
-import contextlib
 from functools import partial
 
 import numpy as np
@@ -9,11 +8,7 @@ import torch
 from torch import nn
 
 from benchmarks.token_scores import count_recovered, score_inputs
-from blockfed import Client, PolicyError
-from blockfed.model.manifest import VersionId
-from blockfed.protocol.sites import Declaration
-from blockfed.site.submission.egress import EgressGuard
-from blockfed.site.submission.outbox import OutboxRecord
+from blockfed import Client
 from tests.privacy.test_token_recovery import (
     CANDIDATES,
     COMMON_TOKEN_COUNT,
@@ -126,18 +121,3 @@ def test_upload_size_does_not_depend_on_the_count_of_changed_rows(tmp_path):
                 sizes.append(path.stat().st_size)
 
     assert min(sizes) > 0.9 * max(sizes)
-
-
-def test_update_that_release_040_stored_is_withdrawn_by_a_new_minimum(tmp_path):
-    declaration = Declaration(
-        update_id="a" * 32,
-        base=VersionId(number=0, digest="a" * 64),
-        example_counts={"head": 300},
-        trained_counts={"xray": 100},
-        metrics={"loss": 0.5},  # of one step, which may have had one example
-    )
-    (tmp_path / "policy.toml").write_text("min_example_count = 20")
-
-    with contextlib.suppress(PolicyError):
-        record = OutboxRecord(declaration=declaration, checksums={})
-        assert not EgressGuard(tmp_path).check_update(record, is_resend=True)

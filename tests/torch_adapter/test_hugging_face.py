@@ -1,5 +1,3 @@
-import copy
-
 import pytest
 import torch
 from torch.testing import assert_close
@@ -106,30 +104,17 @@ def test_batches_count_with_the_size_that_the_trainer_has_found(federation):
     assert update.trained_counts == {"rare": model.example_count}
 
 
-@pytest.mark.parametrize(
-    ("rare_count", "is_counted", "expected_counts"),
-    [
-        (19, True, None),
-        (20, True, {"common": 200, "rare": 20}),
-        (0, False, {"common": 200, "rare": 100}),  # the Trainer's own sampler shuffles
-    ],
-)
-def test_examples_of_a_partial_modality_reach_the_minimum(
-    federation, rare_count, is_counted, expected_counts
-):
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_partial_modality_reaches_the_minimum_only_in_shuffled_rows(federation, is_streamed):
     from blockfed.torch.hugging_face import FederationCallback
 
     class Model(StepModel):
         def forward(self, labels):
             return {"loss": super().forward(labels % 2).sum()}
 
-    class Trainer(transformers.Trainer):
-        def compute_loss(self, model, inputs, **_):
-            copy.deepcopy(model)(**inputs)
-            return model(**inputs)["loss"] + model(**inputs)["loss"]
-
-    def count_examples(batch):
-        return {"common": len(batch["labels"]), "rare": int((batch["labels"] < rare_count).sum())}
+    class Stream(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            return iter(examples)
 
     (directory := federation.enroll_site()).joinpath("policy.toml").write_text(
         "min_example_count = 20"
@@ -138,17 +123,20 @@ def test_examples_of_a_partial_modality_reach_the_minimum(
         directory / "trainer",
         per_device_train_batch_size=25,
         gradient_accumulation_steps=2,
-        num_train_epochs=1,
+        max_steps=4,
         save_strategy="no",
         use_cpu=True,
         report_to=[],
     )
-    options = {"count_examples": count_examples if is_counted else None, "timeout": TIMEOUT}
-    callback = FederationCallback(directory, {"common": 200, "rare": 100}, **options)
+    callback = FederationCallback(directory, {"common": 200, "rare": 100}, timeout=TIMEOUT)
     examples = [{"labels": index} for index in range(200)]
-    Trainer(Model(), arguments, train_dataset=examples, callbacks=[callback]).train()
+    dataset = Stream() if is_streamed else examples
+    trainer = transformers.Trainer(Model(), arguments, train_dataset=dataset, callbacks=[callback])
 
-    assert any(directory.glob("outbox/*.json")) == bool(expected_counts)
-    if expected_counts:
+    if is_streamed:
+        with pytest.raises(ConfigurationError, match=r"map-style data set.*join_continuously"):
+            trainer.train()
+    else:
+        trainer.train()
         (update,) = federation.operator.get_record(federation.commit_updates()).ledger.updates
-        assert update.trained_counts == expected_counts
+        assert update.trained_counts == {"common": 200, "rare": 100}

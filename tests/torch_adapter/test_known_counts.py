@@ -1,5 +1,6 @@
 """With `min_example_count`, a block is sent only if its own examples are known to reach it."""
 
+import asyncio
 import contextlib
 import copy
 from types import SimpleNamespace
@@ -17,6 +18,8 @@ from torch.utils.data import (
 
 from blockfed import Client, PolicyError
 from blockfed.errors import ConfigurationError
+from blockfed.site.submission.delivery import UpdateDelivery
+from blockfed.site.submission.outbox import OutboxRecord
 from blockfed.torch import join_continuously, join_federation
 from blockfed.torch.loops.callback import ContinuousCallback
 from blockfed.torch.loops.examples import BatchCounter, ExampleCounter
@@ -210,17 +213,60 @@ def test_stored_update_with_the_trained_count_zero_is_withdrawn(enroll_site):
         client.pending_submissions[0].wait_until_accepted(60)
 
 
-@pytest.mark.parametrize(("first_minimum", "is_sent"), [(1, False), (19, False), (20, True)])
-def test_stored_update_is_withdrawn_by_a_higher_minimum(enroll_site, first_minimum, is_sent):
-    """Its metric is that of one step, whose count the stored declaration lacks."""
-    path = (directory := enroll_site()) / "policy.toml"
-    path.write_text(f"min_example_count = {first_minimum}")
+def train_three_steps(directory):
     with join_continuously(model := MultimodalModel(), directory, COUNTS, timeout=60) as site:
         for _ in range(3):
             train_model(model)
             site.finish_step({"loss": 0.5}, example_count=19)
 
-    path.write_text("min_example_count = 20")
-    expectation = pytest.raises(PolicyError, match=f"only for min_example_count={first_minimum}")
-    with Client(directory) as client, contextlib.nullcontext() if is_sent else expectation:
+
+def store_unsent_update(directory, monkeypatch):
+    async def wait_forever(*_):
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(UpdateDelivery, "_attempt_update", wait_forever)
+        with Client(directory) as client:
+            base = client.fetch_version(timeout=60)
+            client.start_update(
+                base, base.tensors, {"fusion": 3000}, metrics={"loss": 0.5}, trained_counts=COUNTS
+            )
+    (path,) = directory.glob("outbox/*.json")
+    return path
+
+
+@pytest.mark.parametrize("has_field", [True, False], ids=["current", "release_040"])
+@pytest.mark.parametrize(("first_minimum", "is_sent"), [(1, False), (19, False), (20, True)])
+def test_unsent_update_is_withdrawn_by_a_higher_minimum(
+    cluster, enroll_site, monkeypatch, first_minimum, is_sent, has_field
+):
+    commit_sent_update(cluster)  # of an earlier test
+    path = (directory := enroll_site()) / "policy.toml"
+    path.write_text(f"min_example_count = {first_minimum}")
+    record_path = store_unsent_update(directory, monkeypatch)
+    if not has_field:
+        record = OutboxRecord.decode(record_path.read_bytes())
+        record_path.write_bytes(record.replace(min_example_count=None, digest=None).encode())
+
+    path.write_text("min_example_count = 20" + "\nmin_cell_count = 30" * has_field)
+    expectation = pytest.raises(PolicyError, match="verified only for min_example_count=")
+    with contextlib.nullcontext() if is_sent else expectation, Client(directory) as client:
         client.pending_submissions[0].wait_until_accepted(60)
+
+    assert commit_sent_update(cluster) == is_sent
+
+
+def test_record_has_no_key_unknown_to_release_040_at_the_default_policy(enroll_site, monkeypatch):
+    assert "min_example_count" not in store_unsent_update(enroll_site(), monkeypatch).read_text()
+
+
+def test_accepted_update_is_not_withdrawn_by_a_higher_minimum(cluster, enroll_site):
+    train_three_steps(directory := enroll_site())
+
+    (directory / "policy.toml").write_text("min_example_count = 20")
+    with Client(directory) as client:
+        (submission,) = client.pending_submissions
+        submission.wait_until_accepted(60)
+        version_number = cluster.close_round(timeout=60)
+
+        assert submission.wait(timeout=60).version_number == version_number

@@ -6,7 +6,7 @@ import traceback
 from functools import partial
 from typing import Any
 
-from torch import Tensor, distributed, nn
+from torch import nn
 from transformers import Trainer, TrainerCallback, TrainerControl, TrainerState, TrainingArguments
 
 from blockfed.errors import ConfigurationError
@@ -15,13 +15,7 @@ from blockfed.torch.loops.failed_runs import open_runs
 
 
 class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[misc]
-    """Takes the arguments of `join_continuously`, without the model.
-
-    `count_examples(batch)` gets the keyword arguments of the model's call on one rank's batch, and
-    returns its examples by key of `example_counts`. It replaces the estimate from the batch size.
-    """
-
-    _is_batch_counted = False  # `compute_loss` may call the model on one batch repeatedly
+    """Takes the arguments of `join_continuously`, without the model."""
 
     def on_train_begin(
         self,
@@ -43,13 +37,10 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
             self._batch_size = None
         self.start_training(model, train_dataloader)
         open_runs[self._site_directory] = partial(self._end_failed_run, threading.get_ident())
-        if self._count_examples:
-            self._observe_batches(model)
 
     def on_substep_end(
         self, args: TrainingArguments, state: TrainerState, *_: Any, **__: Any
     ) -> None:
-        self._is_batch_counted = False
         rank_batch_size = state.train_batch_size or args.train_batch_size
         self.batch_counter.add_batch(self._batch_size or rank_batch_size * args.world_size)
 
@@ -65,7 +56,7 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
         **__: Any,
     ) -> None:
         self.on_substep_end(args, state)  # the Trainer omits it for a step's last batch
-        self.finish_step(self._sum_step_examples(partial(_sum_ranks, args)))
+        self.finish_step()
         control.should_training_stop |= self.is_finished
         self.on_epoch_end(args, state, control)
 
@@ -86,28 +77,8 @@ class FederationCallback(ContinuousCallback, TrainerCallback):  # type: ignore[m
             open_runs.pop(self._site_directory, None)
         super().end_training(error)
 
-    def _observe_batches(self, model: nn.Module) -> None:
-        # A copy of the model shares a function, but would copy a method's callback.
-        def count_batch(module: nn.Module, _: object, batch: dict[str, Any]) -> None:
-            is_model = module is model or getattr(module, "_is_replica", False)  # DataParallel's
-            is_training = module.training and not self._is_in_site_call
-            if is_model and is_training and not self._is_batch_counted:
-                self._is_batch_counted = True
-                self._count_batch(batch)
-
-        self._is_batch_counted = False
-        self._block.enter_context(model.register_forward_pre_hook(count_batch, with_kwargs=True))
-
     def _end_failed_run(self, thread_id: int) -> None:
         frame = sys._current_frames().get(thread_id)
         frames = traceback.walk_stack(frame) if frame else ()
         if all(other.f_globals.get("__name__") != Trainer.__module__ for other, _ in frames):
             self.end_training(GeneratorExit())
-
-
-def _sum_ranks(arguments: TrainingArguments, counts: Tensor) -> Tensor:
-    """The ranks of a tensor-parallel or context-parallel group read the same batch."""
-    parallelism = getattr(arguments, "parallelism_config", None)
-    if arguments.world_size > 1:
-        distributed.all_reduce(counts := counts.to(arguments.device))
-    return counts // getattr(parallelism, "non_data_parallel_size", 1)

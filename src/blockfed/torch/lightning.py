@@ -6,10 +6,12 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Callable, Mapping
 from functools import partial
 from typing import Any
 
+import torch
 from lightning.pytorch import Callback, LightningModule, Trainer
 from lightning.pytorch.utilities.data import extract_batch_size
 from lightning.pytorch.utilities.exceptions import MisconfigurationException
@@ -17,7 +19,7 @@ from torch import Tensor
 
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.torch.loops.callback import ContinuousCallback
-from blockfed.torch.loops.examples import find_sampler, get_length
+from blockfed.torch.loops.examples import convert_step_examples, find_sampler, get_length
 from blockfed.torch.loops.sampled_batches import observe_sampled_batches, pop_sampled_size
 from blockfed.torch.module.statistics import list_frozen_buffers
 from blockfed.torch.optim.step_counter import StepCounter
@@ -47,6 +49,16 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
     _step_count = 0
     _missing_row_count = 0  # in this epoch's batches, relative to the sampler's `batch_size`
 
+    def __init__(
+        self,
+        *arguments: Any,
+        count_examples: Callable[[Any], Mapping[str, int]] | None = None,
+        **options: Any,
+    ) -> None:
+        super().__init__(*arguments, **options)
+        self._count_examples, self._is_estimated = count_examples, count_examples is None
+        self._step_examples: Counter[str] = Counter()  # of this rank
+
     def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
         if self._is_in_site_call:
             raise BlockfedError(NESTED_RUN_MESSAGE)
@@ -62,6 +74,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         for callback in trainer.callbacks:  # StochasticWeightAveraging and WeightAveraging
             if (average := getattr(callback, "_average_model", None)) is not None:
                 link_average(pl_module, average)
+        self._step_examples.clear()  # of a failed run's last step
         self.start_training(pl_module, trainer.train_dataloader, trainer.world_size)
         self._frozen_buffers = list_frozen_buffers(pl_module)
         trainer.should_stop |= self.is_finished
@@ -70,7 +83,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_index: int, *_: Any
     ) -> None:
         if self._count_examples:
-            self._count_batch(batch)
+            self._step_examples.update(convert_step_examples(self._count_examples(batch), ()))
         else:
             batch_size = self._count_batch_rows(trainer, batch, batch_index)
             self.batch_counter.add_batch(batch_size * trainer.world_size)
@@ -86,7 +99,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         if step_count != self._step_count or not has_visible_steps:  # else gradients accumulate
             self._step_count = step_count
             self.record_metrics(trainer.callback_metrics)
-            self.finish_step(self._sum_step_examples(partial(_sum_ranks, trainer)))
+            self.finish_step(self._sum_step_examples(trainer) if self._count_examples else None)
         trainer.should_stop |= self.is_finished
         if _is_validation_due(trainer):
             self.copy_unchanged_progress()
@@ -157,12 +170,16 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
                 "batch_size=None if each item is a batch"
             )
 
-
-def _sum_ranks(trainer: Trainer, counts: Tensor) -> Tensor:
-    if trainer.world_size == 1:
-        return counts
-    total: Tensor = trainer.strategy.reduce(counts.to(trainer.strategy.root_device), None, "sum")
-    return total
+    def _sum_step_examples(self, trainer: Trainer) -> dict[str, int]:
+        assert self.site is not None
+        counts, self._step_examples = self._step_examples, Counter()
+        keys = sorted(self.site.example_counts)
+        if unknown_keys := counts.keys() - keys:
+            raise ValueError(f"count_examples returned {sorted(unknown_keys)}; expected {keys}")
+        totals = torch.tensor([counts[key] for key in keys])
+        if trainer.world_size > 1:
+            totals = trainer.strategy.reduce(totals.to(trainer.strategy.root_device), None, "sum")
+        return dict(zip(keys, totals.tolist(), strict=True))
 
 
 def _record_sigterm(connector: Any, number: int, _: object) -> None:

@@ -220,6 +220,13 @@ class UpdateDelivery:
     ) -> Profile:
         profile, entry = await self._get_profile(), update.entry
         await asyncio.to_thread(self._egress.authorize_update, profile, entry, update.is_resumed)
+        if entry.declaration.trained_counts:
+            try:
+                await asyncio.to_thread(self._egress.check_verified_minimum, entry.record)
+            except WithdrawnUpdateError:  # an accepted update counts, even if it is deleted here
+                counted = await self._find_counted_update(update)
+                if counted.update_id != entry.declaration.update_id:
+                    raise
         names, regions = self._egress.allowed_regions, self._leader.regions
         if names is not None and not await regions.has_any_region(names):
             raise ConfigurationError(

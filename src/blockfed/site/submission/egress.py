@@ -20,8 +20,8 @@ from blockfed.protocol.statistics import StatisticsReport
 from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
-from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record
-from blockfed.site.privacy.policy import PolicyError, PolicyFile, TooFewExamplesError
+from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record, find_records
+from blockfed.site.privacy.policy import PolicyError, PolicyFile
 from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
 from blockfed.site.updates.counts import select_trained_counts
 
@@ -57,15 +57,6 @@ class EgressGuard:
         policy_file.check_declaration(record.declaration)
         if policy_file.policy.min_example_count > 1:
             self._check_trained_counts(policy_file, record.declaration)
-        # Trained counts may be estimates, and are neither those of a label nor those of a metric.
-        if record.min_example_count and (
-            record.min_example_count < policy_file.policy.min_example_count
-        ):
-            policy_file.refuse_egress(
-                f"its examples were verified only for min_example_count={record.min_example_count}",
-                "Submit it again, or lower min_example_count",
-                TooFewExamplesError,
-            )
         policy_file.check_lookup_tables(record.changed_tables)
         if not is_charged:
             self._check_epsilon(policy_file, record.declaration, is_resend)
@@ -97,6 +88,25 @@ class EgressGuard:
                 payload_digest=compute_payload_digest(entry.record.checksums),
             )
             self._logged_entries.add(entry)
+
+    def check_verified_minimum(self, record: OutboxRecord) -> None:
+        """Raise `WithdrawnUpdateError` if `min_example_count` may have risen since the encoding.
+
+        Trained counts may be estimates, and are neither those of a label nor those of a metric.
+        """
+        policy_file = PolicyFile(self._directory, is_resend=True)
+        minimum, update_id = record.min_example_count or 1, record.declaration.update_id
+        if minimum >= policy_file.policy.min_example_count:
+            return
+        if record.min_example_count is None:  # release 0.4.0 omitted it under every policy
+            logged = (x for x in find_records(self._directory, update_id) if x.kind == "update")
+            first = next(logged, None)
+            if first and not first.is_resumed and first.policy_digest == policy_file.digest:
+                return
+        policy_file.refuse_egress(
+            f"its examples were verified only for min_example_count={minimum}",
+            "Submit it again, or lower min_example_count",
+        )
 
     def authorize_region(self, entry: OutboxEntry, region: str | None) -> None:
         """Call this before `entry` goes to the workers of `region`. Each region is logged once."""

@@ -83,7 +83,7 @@ class OutboxRecord(Record):
     sizes: dict[int, int] = {}  # of the payloads, by chunk index
     encodings: dict[int, Encoding] = {}  # likewise; empty before release 0.3.0
     changed_tables: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # for the policy of a resend
-    # The policy's value at the encoding, if the declaration has trained counts. From release 0.4.1.
+    # The policy's value at the encoding, if above 1, with trained counts. Release 0.4.0 refuses it.
     min_example_count: Annotated[int | None, OMIT_IF_NONE] = None
     digest: Annotated[Digest | None, OMIT_IF_NONE] = None  # of the other fields, from 0.3.1
 
@@ -191,7 +191,7 @@ class Outbox:
         omitted_blocks: Collection[str] = (),
         changed_tables: tuple[str, ...] = (),
         script_digest: str | None = None,
-        min_example_count: int | None = None,
+        min_example_count: int = 1,
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored.
 
@@ -260,7 +260,9 @@ class Outbox:
             sizes=sizes,
             encodings=encodings,
             changed_tables=changed_tables,
-            min_example_count=min_example_count if trained_counts else None,
+            min_example_count=min_example_count
+            if trained_counts and min_example_count > 1
+            else None,
         )
         record = record.replace(digest=_compute_record_digest(record.encode()))
         if not encoder.faults:

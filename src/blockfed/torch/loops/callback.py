@@ -3,21 +3,19 @@
 import contextlib
 import os
 import uuid
-from collections import Counter
 from collections.abc import Callable, Collection, Iterator, Mapping
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any, SupportsFloat
 
-import torch
-from torch import Tensor, nn
+from torch import nn
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.protocol.sites import MAX_LABEL_LENGTH, MAX_METRIC_COUNT
 from blockfed.site.privacy.policy import read_policy
 from blockfed.torch.loops.continuous import ContinuousSite, join_continuously
-from blockfed.torch.loops.examples import BatchCounter, StepExamples, convert_step_examples
+from blockfed.torch.loops.examples import BatchCounter, StepExamples
 from blockfed.torch.loops.step_mask import mask_steps
 
 FINISHED_FILE_NAME = "finished-callback"  # has the ID of the last one that a finished study stopped
@@ -31,9 +29,9 @@ class ContinuousCallback:
 
     `select_module` returns the federation's model, if that is a part of the trainer's module.
     Updates report the logged values whose names match a glob pattern in `metric_names`.
-    `count_examples(batch)` returns the examples in one rank's batch, by key of `example_counts`.
-    It replaces the estimate from the batch size.
     """
+
+    _is_estimated = True  # the steps' counts come from `batch_counter`
 
     def __init__(
         self,
@@ -42,7 +40,6 @@ class ContinuousCallback:
         *,
         select_module: Callable[[Any], nn.Module] | None = None,
         metric_names: Collection[str] = ("*loss*",),
-        count_examples: Callable[[Any], Mapping[str, int]] | None = None,
         **options: Any,
     ) -> None:
         super().__init__()
@@ -51,8 +48,7 @@ class ContinuousCallback:
         self._id, self._process_id = uuid.uuid4().hex, os.getpid()
         self._site_directory = Path(site_directory).resolve()
         self._arguments, self._options = (self._site_directory, example_counts), options
-        self._select_module, self._count_examples = select_module, count_examples
-        self._step_examples: Counter[str] = Counter()  # of this rank
+        self._select_module = select_module
         patterns = [metric_names] if isinstance(metric_names, str) else metric_names
         self._metric_patterns = [pattern.lower() for pattern in patterns]
         self._reported_names: set[str] = set()
@@ -74,12 +70,11 @@ class ContinuousCallback:
         if previous := _open_callbacks.get(self._site_directory):
             previous.end_training(GeneratorExit())
         self.batch_counter = BatchCounter(data_loader, rank_count)
-        self._step_examples.clear()  # of a failed run's last step
         module = self._select_module(model) if self._select_module else model
         block = join_continuously(module, *self._arguments, **self._options)
         with self._enter_site_call():
             self.site = self._block.enter_context(block)
-            if self._count_examples is None:
+            if self._is_estimated:
                 self.site._ranks.run_on_owner(self._verify_row_shares)
         self._record_study_state(self.site)
         self._record_row_shares(self.site, is_estimated=True)  # for an earlier job's progress
@@ -139,7 +134,7 @@ class ContinuousCallback:
             raise ConfigurationError(
                 f"the policy has min_example_count={minimum}, and the sampler may draw no example "
                 f"of {format_names(keys)}, so no update can be sent; use a data set of only the "
-                "sampled rows, or pass count_examples to the callback"
+                "sampled rows, or pass count_examples to Lightning's callback"
             )
         # With fewer missing rows, twice the minimum has enough examples in any order.
         keys = [x for x in counts if shares.count_missing_rows(x) > minimum > 1]
@@ -147,25 +142,10 @@ class ContinuousCallback:
             raise ConfigurationError(
                 f"the policy has min_example_count={minimum}, only some rows have "
                 f"{format_names(keys)}, and the loader is not known to shuffle uniformly, so an "
-                "update's examples are unknown; use shuffle=True, or pass count_examples to the "
-                "callback"
+                "update's examples are unknown; use a map-style data set with shuffle=True (the "
+                "default of Hugging Face's Trainer), pass count_examples to Lightning's callback, "
+                "or use join_continuously and pass example_count to finish_step"
             )
-
-    def _count_batch(self, batch: Any) -> None:
-        assert self._count_examples is not None
-        self._step_examples.update(convert_step_examples(self._count_examples(batch), ()))
-
-    def _sum_step_examples(self, sum_ranks: Callable[[Tensor], Tensor]) -> dict[str, int] | None:
-        """Return the counts of all ranks since the last call, or None without `count_examples`."""
-        if self._count_examples is None:
-            return None
-        assert self.site is not None
-        counts, self._step_examples = self._step_examples, Counter()
-        keys = sorted(self.site.example_counts)
-        if unknown_keys := counts.keys() - keys:
-            raise ValueError(f"count_examples returned {sorted(unknown_keys)}; expected {keys}")
-        totals = sum_ranks(torch.tensor([counts[key] for key in keys]))
-        return dict(zip(keys, totals.tolist(), strict=True))
 
     def _record_row_shares(self, site: ContinuousSite, is_estimated: bool) -> None:
         if site._ranks.is_owner:
