@@ -20,10 +20,17 @@ An independent test of the connectors, by a model, found two files that 0.4.0 ha
 so the column of physicians was sent. A second row that alone has the names in its columns is now an error. Refusing every such row would refuse a column `edema` with the value `edema`,
 and requiring a heading in each column would refuse the index column that pandas writes. A further test found that one label `Hernia` beside a column `Hernia` is refused too.
 Requiring that row to have more cells than the first, or as many and no number, was undone: a wide title, or a heading such as `2023`, then sent the wrong column again.
-The two rows have the same form, but the rows above them do not: the row is now data if three rows above it recur below it, with the same kinds of cells and the same texts in the named columns.
-Another test, by a model, passed that rule with three titles such as `Year:,2026,` above rows with a missing value, and the wrong column was sent. A row without text in the requested
-columns now recurs only if its other texts do, except for digits (`test_numeric_titles_are_no_rows_with_a_missing_value`). That refuses one more table: unique text in each row, beside one remark that equals a heading.
-It is data too if all of its other cells recur with other digits, and one is text such as `0.png`. Otherwise nothing separates `7,Hernia,1` from the header `2022,Hernia,2023`, and the refusal stays. Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
+Three rules that compared the row with its neighbors were undone too. Tests by models made each send the wrong column, without a message:
+
+| The row was data if | Counterexample, below the title `By:,Stage` |
+|---|---|
+| Three rows above it recur below it, with the same kinds of cells and the same texts in the named columns | Three titles such as `Year:,2026,`, and rows with a missing value |
+| Also their other texts recur, except for digits | Three titles such as `2024,60,`, and numeric patient IDs |
+| All of its other cells recur with other digits, and one is text such as `0.png` | The header `Stage,T1` above values such as `T2` |
+
+Any row of data can also be a title or a header, so the refusal stays (`test_header_below_a_title_is_refused_although_it_resembles_data`, and an expected failure in `tests/known_issues/test_statistics.py`).
+
+Between commas, `245.200` was 245.2 even beside `1.245.200`. The delimiter now decides only if no number of the column contradicts it.
 
 Letting the other columns decide `1.504` was not built: a column of codes such as `250.00` would then make a German count 1,000 times too low, without a message.
 

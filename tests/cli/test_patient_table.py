@@ -1,6 +1,5 @@
 """Tables as hospitals save them give the right values, or an error that names the cause."""
 
-import itertools
 import os
 import subprocess
 import sys
@@ -108,24 +107,6 @@ def test_categories_may_equal_a_heading(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("values", "rare_index"),
-    [*itertools.product([("0", "1"), ("no", "yes")], [3, 100, 198]), (("0", "1"), 0)],
-)
-def test_one_label_may_equal_a_heading(tmp_path, values, rare_index):
-    expected = [values[index == rare_index] for index in range(200)]
-    rows = [f"{i}.png,{'Hernia' if x == values[1] else 'None'},{x}" for i, x in enumerate(expected)]
-    (path := tmp_path / "patients.csv").write_text("\n".join(["Image,Finding,Hernia", *rows]))
-
-    assert read_columns(path, [], ["Hernia"]) == {"Hernia": expected}
-
-
-def test_one_cell_below_other_rows_may_name_a_numeric_column(tmp_path):
-    rows = "".join(f"{i},{20 + i},{'age' if i == 17 else ''}\n" for i in range(30))
-
-    assert read_ages(tmp_path, f"id,age,exclusion\n{rows}") == list(range(20, 50))
-
-
-@pytest.mark.parametrize(
     "titles",
     [",,\n" * 5, "Cohort,,\n" * 5, "Physician:,Abel,\n" * 2, "Year:,2026,\nWard:,3,\nBeds:,40,\n"],
 )
@@ -148,12 +129,19 @@ def test_numeric_titles_are_no_rows_with_a_missing_value(tmp_path, stages, last_
         read_columns(path, [], ["Stage"])
 
 
-def test_one_label_beside_unique_text_may_equal_a_heading(tmp_path):
-    expected = [str(int(i == 17)) for i in range(30)]
-    rows = [f"{'x' * (i + 1)},{'Hernia' if i == 17 else 'Mass'},{expected[i]}" for i in range(30)]
-    (path := tmp_path / "patients.csv").write_text("\n".join(["Image,Finding,Hernia", *rows]))
+@pytest.mark.parametrize(
+    "text",
+    [
+        "By:,Stage,\n2024,60,\n2025,70,\n2026,70,\nPatient,Visits,Stage\n1,2,\n2,3,II\n",
+        "Sorted by:,Stage\nStage,T1\nI,T0\nII,T2\n",
+    ],
+    ids=["titles", "heading"],
+)
+def test_header_below_a_title_is_refused_although_it_resembles_data(tmp_path, text):
+    (path := tmp_path / "patients.csv").write_text(text)
 
-    assert read_columns(path, [], ["Hernia"]) == {"Hernia": expected}
+    with pytest.raises(ConfigurationError, match=r"lines 1 and \d both"):
+        read_columns(path, [], ["Stage"])
 
 
 def test_category_of_a_single_column_may_equal_its_heading(tmp_path):

@@ -3,6 +3,8 @@
 import numpy as np
 import pytest
 
+from blockfed.cli.quality.patient_table import read_columns
+from blockfed.errors import ConfigurationError
 from blockfed.site.privacy.summary_history import HISTORY_FILE_NAME
 from blockfed.site.statistics import prepare_report
 from blockfed.storage.records import write_record
@@ -32,3 +34,13 @@ def test_added_flag_is_sent_beside_a_corrected_one(tmp_path, corrected_count):
     features = {"edema": indexes < corrected_count, "smoker": np.roll(indexes < 47, 30)}
 
     assert "smoker" in prepare_report(tmp_path, {"xray": 200}, features, None).report.features
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="docs/known-issues.md")
+@pytest.mark.parametrize("rare_index", [0, 100])
+def test_one_label_may_equal_a_heading(tmp_path, rare_index):
+    expected = [str(int(index == rare_index)) for index in range(200)]
+    rows = [f"{i}.png,{'Hernia' if x == '1' else 'None'},{x}" for i, x in enumerate(expected)]
+    (path := tmp_path / "patients.csv").write_text("\n".join(["Image,Finding,Hernia", *rows]))
+
+    assert read_columns(path, [], ["Hernia"]) == {"Hernia": expected}

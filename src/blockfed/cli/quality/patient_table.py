@@ -15,10 +15,8 @@ from blockfed.storage.csv_tables import MAX_TITLE_ROW_COUNT, Row, Table, find_ta
 
 MISSING_TEXTS = frozenset({"", "na", "n/a", "#n/a", "nan", "null"})
 MIN_TOTAL_TERM_COUNT = 10  # one value can equal the sum of fewer by chance
-MIN_MATCHING_ROW_COUNT = 3  # a title such as `Ward:,3` can match a row of data by chance
 ENCODING_REMEDY = "is not UTF-8; save it as CSV UTF-8"
 
-_DIGITS = re.compile(r"\d+")
 _INFINITY = re.compile(r"[+-]?inf(inity)?", re.IGNORECASE)
 _UNDECODED_BYTE = re.compile("[\udc80-\udcff]")
 
@@ -77,63 +75,12 @@ def _check_single_header(table: Table, rows: Sequence[Row], names: Sequence[str]
         if headings != header and set(headings).issuperset(expected_headings):
             indexes = tuple(map(headings.index, expected_headings))
             line_numbers[indexes].setdefault(tuple(cells), line_number)
-    for indexes, lines in line_numbers.items():
-        line_number, *other_line_numbers = lines.values()
-        named_indexes = {*indexes, *map(header.index, expected_headings)}
-        if not (
-            other_line_numbers
-            or _has_data_form(table, rows, line_number, indexes)
-            or _follows_data(table, rows, line_number, indexes, named_indexes)
-        ):
+    for line_number, *other_line_numbers in map(dict.values, line_numbers.values()):
+        if not other_line_numbers:
             raise ConfigurationError(
                 f"lines {table.header_line_number} and {line_number} both name the columns; "
                 "delete the rows above the header, or rename a column that equals a cell's value"
             )
-
-
-def _has_data_form(
-    table: Table, rows: Sequence[Row], line_number: int, indexes: Sequence[int]
-) -> bool:
-    """Return whether each cell outside `indexes` recurs in its column with other digits.
-
-    One must be text such as `0.png`, because headings can be numbers.
-    """
-    cells_by_line = dict(rows[: 2 * MAX_TITLE_ROW_COUNT])
-    cells = {i: x for i, x in enumerate(cells_by_line[line_number]) if i not in indexes}
-    later_rows = [row for number, row in cells_by_line.items() if number > line_number]
-    return any(x and not parse_number(x, table.delimiter) for x in cells.values()) and all(
-        any(row[i] != x and _DIGITS.sub("0", row[i]) == _DIGITS.sub("0", x) for row in later_rows)
-        or not x
-        for i, x in cells.items()
-    )
-
-
-def _follows_data(
-    table: Table,
-    rows: Sequence[Row],
-    line_number: int,
-    indexes: Sequence[int],
-    named_indexes: set[int],
-) -> bool:
-    """Return whether rows above `line_number` recur below it, which no title does.
-
-    Two rows match if their empty cells and numbers are in the same columns, and their texts in the
-    columns `named_indexes` are equal. Without text in the columns `indexes`, as in `Ward:,3,`,
-    their other texts may differ only in digits.
-    """
-
-    def describe_row(cells: Sequence[str]) -> tuple[object, ...]:
-        has_label = any(cells[i] and not parse_number(cells[i], table.delimiter) for i in indexes)
-        patterns = [bool(x) if has_label else _DIGITS.sub("0", x) for x in cells]
-        return tuple(
-            float if parse_number(x, table.delimiter) else x if i in named_indexes else patterns[i]
-            for i, x in enumerate(cells)
-        )
-
-    rows = [row for row in rows[: 2 * MAX_TITLE_ROW_COUNT] if any(row[1][i] for i in named_indexes)]
-    later_rows = {describe_row(cells) for number, cells in rows if number > line_number}
-    matches = (describe_row(cells) in later_rows for number, cells in rows if number < line_number)
-    return sum(matches) >= MIN_MATCHING_ROW_COUNT
 
 
 def _list_rows(table: Table) -> list[Row]:
