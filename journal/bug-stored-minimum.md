@@ -16,3 +16,8 @@ first released under the current policy file. So an upgrade with an unchanged po
 An update with trained counts reads the policy once more for each authorization, on the client's threads.
 
 **Tests.** The last three of `tests/torch_adapter/test_known_counts.py`.
+
+**Still open,** also in release 0.4.0. An accepted update is withdrawn if its declaration violates the changed policy, as after `round_counts_to = 7`. It counts, and a loop that
+starts in the same round loses its steps as a duplicate (`tests/known_issues/test_withdrawn_updates.py`). One attempt let `_send_update` await the commit with
+`_wait_for_equivalent_update` before it withdraws a resumed update. That case then passed, but `wait_until_accepted` blocked instead of raising the documented `PolicyError`,
+and the forbidden update stayed in the outbox, so it was undone. A wait in the loops alone was not built: the next job would also have to know of the deleted update.
