@@ -126,3 +126,18 @@ def test_export_leaves_no_file_of_another_version(tmp_path, monkeypatch, has_new
     else:
         export_adapters(model, Layout(schema, ()), path, monkeypatch)
         assert set(contents) - set(path.rglob("*")) == {path / adapters.OTHER_FILE_NAME}
+        inputs = torch.randn(8, 4)
+        loaded = peft.PeftModel.from_pretrained(build_base(), path / "xray").eval()
+        torch.testing.assert_close(loaded(inputs), model["xray"](inputs))
+
+
+def test_export_ignores_files_that_no_export_wrote(tmp_path, monkeypatch):
+    model = build_adapted_module()
+    layout = Layout(build_schema(*write_model_file(model, tmp_path, CONFIG, False)), ())
+    (tmp_path / "clone").mkdir()
+    (tmp_path / "clone" / adapters.ADAPTER_FILE_NAME).write_text("a pointer of Git LFS")
+    save_file({"own": torch.ones(1)}, tmp_path / adapters.OTHER_FILE_NAME)
+
+    export_adapters(model, layout, tmp_path, monkeypatch)
+
+    assert list(load_file(tmp_path / adapters.OTHER_FILE_NAME)) == ["own"]

@@ -96,7 +96,8 @@ def write_adapters(directory: Path, index: AdapterIndex, schema: Schema, version
     }:
         names_by_path[directory / OTHER_FILE_NAME] = other_names
     _check_earlier_export(directory, names_by_path)
-    (directory / OTHER_FILE_NAME).unlink(missing_ok=True)
+    if _is_exported_file(directory / OTHER_FILE_NAME):
+        (directory / OTHER_FILE_NAME).unlink()
     metadata = {"format": "pt", **build_version_metadata(version)}
     for path, file_names in names_by_path.items():
         create_directory(path.parent)
@@ -111,11 +112,18 @@ def _check_earlier_export(directory: Path, new_paths: Container[Path]) -> None:
     """Raise if an adapter that blockfed exported would remain beside `new_paths`."""
     patterns = ("*/" * depth + ADAPTER_FILE_NAME for depth in range(3))
     for path in (path for pattern in patterns for path in directory.glob(pattern)):
-        if path not in new_paths and BASE_VERSION_KEY in ModelFile(path).metadata:
+        if path not in new_paths and _is_exported_file(path):
             raise ConfigurationError(
                 f"{path} is from an earlier export, and this version would not replace it; "
                 "export to an empty directory"
             )
+
+
+def _is_exported_file(path: Path) -> bool:
+    try:
+        return BASE_VERSION_KEY in ModelFile(path).metadata
+    except ConfigurationError:  # missing, or not a safetensors file
+        return False
 
 
 def _has_residual_base(config: Mapping[str, Any]) -> bool:
