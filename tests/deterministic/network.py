@@ -1,5 +1,6 @@
 """An in-memory `Network`. Each request has its own connection, so requests overtake each other."""
 
+import asyncio
 import contextlib
 import math
 import re
@@ -43,6 +44,7 @@ class Fabric:
         self.max_latency_seconds = scheduler.draw_seconds(1e-3, 5e-2)
         self.cancellation_probability = scheduler.random.choice([0, 0.5, 1])
         self.blocked_until = {}  # by source and target node
+        self.closed_ports = set()  # pairs of source and target, for which `probe_port` fails
         self.connections = {}  # the open ones, as keys
         self.recent_uploads = deque(maxlen=8)  # of sites: (node, address, grant, frames)
         # Each takes (step name, is_reply, caller, callee, message), and may return a delay.
@@ -283,6 +285,18 @@ class SimulatedNetwork:
 
     async def call(self, address, endpoint, request, timeout):
         return await self.upload(address, endpoint, request, None, timeout)
+
+    async def probe_port(self, address, timeout):
+        fabric, target = self._fabric, self._fabric.nodes[address.node]
+        link = self._node, target
+        if (
+            link in fabric.closed_ports
+            or fabric.is_blocked(*link)
+            or fabric.is_blocked(*link[::-1])
+        ):
+            await asyncio.sleep(timeout)
+            return False
+        return target.is_running
 
     async def upload(self, address, endpoint, request, frames, timeout):
         connection, content = self._connect(address, endpoint, request), None

@@ -68,6 +68,10 @@ class ProbeReply(ChunkIndexes):
     group_names: tuple[str, ...] = ()  # of the workers that answered; from protocol version 5
 
 
+class ConnectionReport(Record):
+    connected_names: tuple[str, ...]  # of replicas; only the caller, if it accepted a connection
+
+
 class ReplicaStatus(Record):
     name: str
     stored_version: int | None  # the latest version whose chunks are all on its disk
@@ -112,4 +116,6 @@ PROBE_WORKERS = Call(
     ProbeReply,
     max_request_bytes=MAX_RECORD_BYTES,
 )
+# From protocol version 5. The leader asks a follower to open new connections to the replicas.
+PROBE_CONNECTIONS = Call("/v1/replica/probe-connections", _REPLICAS, Empty, ConnectionReport)
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

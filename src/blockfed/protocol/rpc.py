@@ -188,6 +188,9 @@ class Network(Protocol):
     ) -> AbstractAsyncContextManager[FrameReader]:
         """Send `request` and read the reply's frames."""
 
+    async def probe_port(self, address: Address, timeout: float) -> bool:
+        """Return whether a new, direct TCP connection opens. It sends nothing."""
+
 
 class Router:
     """The serving side: the handlers of one process, and its check of each caller."""
@@ -198,6 +201,7 @@ class Router:
         # While its results are equal, `check_peer` forbids no further peer. None: unknown.
         self.get_revoked_ids: Callable[[], tuple[str, ...] | None] = lambda: None
         self.record_request: Callable[[Peer], None] = lambda _: None  # of each incoming one
+        self.record_backlog: Callable[[], None] = lambda: None  # connections wait for `accept`
         self.throttle = ReaderThrottle()
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)
         self.pages: dict[str, tuple[GetEndpoint, Callable[[], bytes]]] = {}

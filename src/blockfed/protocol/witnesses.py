@@ -6,8 +6,8 @@ from typing import Annotated
 from pydantic import Field, StringConstraints
 
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Count, Digest, Name, Record
-from blockfed.protocol.rpc import Call, Empty, Role
+from blockfed.model.record import OMIT_IF_EMPTY, Count, Digest, Name, Record
+from blockfed.protocol.rpc import Call, Role
 from blockfed.protocol.signed import SignedRecord
 
 MAX_ATTESTED_DISK_COUNT = 64
@@ -62,6 +62,11 @@ class WitnessReport(Record):
     attestation: Attestation | None = None  # None: the witness has received none yet
 
 
+class WitnessReply(Record):
+    # From protocol version 5: a site has recently asked this replica for a relay.
+    is_relaying: Annotated[bool, OMIT_IF_EMPTY] = False
+
+
 class LossAcceptance(Record):
     highest_number: Count  # at least the last version that was ever committed
 
@@ -75,7 +80,7 @@ REPORT_ATTESTATION = Call(
     "/v1/witness",
     {Role.SITE, Role.WORKER, Role.REPLICA},
     WitnessReport,
-    Empty,
+    WitnessReply,
     is_served_without_quorum=True,
 )
 ACCEPT_LOSS = Call("/v1/operator/accept-loss", {Role.OPERATOR}, LossAcceptance, RecoveryStatus)

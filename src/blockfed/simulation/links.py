@@ -91,6 +91,9 @@ class LinkNetwork:
             await self._wait_round_trips(0.5)
             return reply
 
+    async def probe_port(self, address: Address, timeout: float) -> bool:
+        return await self._network.probe_port(self._map_address(address), timeout)
+
     async def upload(
         self,
         address: Address,

@@ -3,6 +3,8 @@
 A leader gives up its term in these cases:
 
 - Nobody can connect to the leader, or it reaches no majority of voters: It resigns after 12 s.
+- A site needs a relay, and no follower can open a connection to the leader for 12 s: A follower
+  that is connected to a majority succeeds it.
 - The leader's disk blocks: Rounds continue. It resigns after 30 s, if a majority is healthy.
   `authority rotate` needs every replica's disk.
 - Only followers reach an accumulator or a persisted chunk: The leader makes such a follower its
@@ -27,7 +29,7 @@ from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
 from blockfed.protocol.masks import GET_MASK_LIMITS
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.regions import GET_REGIONS
-from blockfed.protocol.replicas import PROBE_WORKERS, VoteRequest
+from blockfed.protocol.replicas import PROBE_CONNECTIONS, PROBE_WORKERS, VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
@@ -47,6 +49,7 @@ from blockfed.server.coordinator.records import (
     ClusterState,
 )
 from blockfed.server.coordinator.recovery.blocked_disk import end_blocked_term
+from blockfed.server.coordinator.recovery.connection_probes import ConnectionProber
 from blockfed.server.coordinator.recovery.reachability import Reachability
 from blockfed.server.coordinator.recovery.restore import load_restore_point
 from blockfed.server.coordinator.recovery.version_loss import LossGuard, MemberRemover, VersionLoss
@@ -96,6 +99,8 @@ class Coordinator:
         self.reachability = Reachability(
             name, replicas, network, federation.cluster.leader_timeout_seconds
         )
+        self.connection_prober = ConnectionProber(name, replicas, network, self.election)
+        self.reachability.on_peer_relay = self.connection_prober.record_peer_relay
         self._prober = WorkerProber(name, replicas, network, self.election)
         self._name = name
         self._federation = federation
@@ -125,6 +130,7 @@ class Coordinator:
         if self._federation.secure_aggregation:  # for a leader that cannot reach the mask service
             masks = MaskClient(self._network, self._federation.mask_nodes)
             router.add_call(GET_MASK_LIMITS, lambda _peer, _request: masks.fetch_limits())
+        router.add_call(PROBE_CONNECTIONS, self.connection_prober.probe_replicas)
         router.add_call(PROBE_WORKERS, self._prober.list_reachable_chunks)
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
@@ -230,6 +236,7 @@ class Coordinator:
                     leadership.keep_alive(),
                     self._run_term(leadership),
                     self.reachability.end_unreachable_term(),
+                    self.connection_prober.transfer_unreachable_term(),
                     end_blocked_term(disk, self._network, self._replicas),
                 )
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:

@@ -5,13 +5,14 @@ from collections.abc import Sequence
 
 from blockfed.concurrency import run_all
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Address, Empty, Network, Peer, Router
+from blockfed.protocol.rpc import Address, Network, Peer, Router
 from blockfed.protocol.witnesses import (
     ACCEPT_LOSS,
     REPORT_ATTESTATION,
     Attestation,
     LossAcceptance,
     RecoveryStatus,
+    WitnessReply,
     WitnessReport,
 )
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
@@ -24,9 +25,9 @@ def add_recovery_routes(
     witnesses: WitnessTable,
     coordinator: Coordinator,
 ) -> None:
-    async def record_report(peer: Peer, report: WitnessReport) -> Empty:
+    async def record_report(peer: Peer, report: WitnessReport) -> WitnessReply:
         witnesses.record_report(peer, report.attestation)
-        return Empty()
+        return WitnessReply(is_relaying=coordinator.connection_prober.is_relaying)
 
     async def accept_loss(peer: Peer, request: LossAcceptance) -> RecoveryStatus:
         coordinator.accept_loss(peer, request.highest_number)  # may refuse the number

@@ -1,6 +1,6 @@
 """Passes a call on to the leader, which checks and answers it as if it had arrived directly."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -25,12 +25,17 @@ FORWARD_TIMEOUT_SECONDS = MAX_POLL_SECONDS * CALL_TIMEOUT_FACTOR
 
 
 def add_relay_routes(
-    router: Router, network: Network, replicas: Sequence[Address], election: Election
+    router: Router,
+    network: Network,
+    replicas: Sequence[Address],
+    election: Election,
+    record_relay: Callable[[Peer], None],
 ) -> None:
     addresses = {address.node: address for address in replicas}
 
     async def relay_request(peer: Peer, request: RelayRequest) -> RelayReply:
         """Follow each change of the leader: a call to one that is cut off would only time out."""
+        record_relay(peer)
         forwarded = ForwardedRequest(peer=peer, **request.model_dump())
         while (leader := election.leader) and leader in addresses:
             reply = await run_until_first(

@@ -141,6 +141,8 @@ class Replica:
         )
 
         router.record_request = self.coordinator.reachability.record_request
+        prober = self.coordinator.connection_prober
+        router.record_backlog = prober.record_backlog
         router.add_call(endpoints.VOTE, self._handle_vote_request)
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.LIST_ANCESTORS, self._list_ancestors)
@@ -148,7 +150,7 @@ class Replica:
         readers = ReaderRegistry(store, self._get_state, self._get_state_age_seconds)
         add_chunk_route(router, self._read_chunks, readers.is_registered)
         self.coordinator.add_routes(router)
-        add_relay_routes(router, network, replicas, self.coordinator.election)
+        add_relay_routes(router, network, replicas, self.coordinator.election, prober.record_relay)
         add_extension_routes(router, self._chunks, self._version_store)
         add_recovery_routes(router, witnesses, self.coordinator)
         add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)

@@ -27,6 +27,7 @@ from blockfed.protocol.rpc import (
 )
 from blockfed.protocol.sites import POLL_SECONDS, SubmitRequest, VersionOffer, VersionRequest
 from blockfed.transport.connections.connector import (
+    open_connection,
     open_stream,
     read_environment_proxy,
     select_proxy,
@@ -99,6 +100,14 @@ class HttpNetwork:
             return stream.get_peer_certificate()
         finally:
             stream.close()
+
+    async def probe_port(self, address: Address, timeout: float) -> bool:
+        try:
+            async with asyncio.timeout(timeout):
+                (await open_connection(address.host, address.port, proxy=None)).close()
+        except (OSError, UnicodeError):
+            return False
+        return True
 
     async def close(self) -> None:
         """Close every connection. Requests in progress fail."""

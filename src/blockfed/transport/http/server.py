@@ -93,6 +93,7 @@ class _Server:
         self._loop.add_reader(self._listener, self._accept_connections)
 
     def _pause_accepting(self, delay_seconds: float) -> None:
+        self._router.record_backlog()
         self._loop.remove_reader(self._listener)
         self._accept_handle = self._loop.call_later(delay_seconds, self._start_accepting)
 
@@ -120,6 +121,7 @@ class _Server:
             self._streams[task] = stream
             task.add_done_callback(self._close_connection)
             self._handshakes.add_task(task, host)
+        self._router.record_backlog()
 
     def _close_connection(self, task: asyncio.Task[None]) -> None:
         self._streams.pop(task).close()

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
@@ -23,6 +23,7 @@ class Reachability:
     def __init__(
         self, name: str, replicas: Sequence[Address], network: Network, leader_timeout: float
     ) -> None:
+        self.on_peer_relay: Callable[[], None] = lambda: None  # a peer relays for a site
         self._name = name
         self._peers = [address for address in replicas if address.node != name]
         self._network = network
@@ -60,10 +61,12 @@ class Reachability:
         while True:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
             with contextlib.suppress(RequestError):
-                await self._network.call(
+                reply = await self._network.call(
                     address, REPORT_ATTESTATION, WitnessReport(), PROBE_INTERVAL_SECONDS
                 )
                 self._record_answer()
+                if reply.is_relaying:
+                    self.on_peer_relay()
 
     def _record_answer(self) -> None:
         if get_monotonic_time() - self._requested_at > MAX_PROBE_GAP_SECONDS:
