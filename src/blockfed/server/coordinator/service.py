@@ -59,7 +59,7 @@ from blockfed.server.coordinator.scheduler import RoundScheduler
 from blockfed.server.coordinator.state.history import VersionHistory
 from blockfed.server.coordinator.state.initial_state import write_initial_state
 from blockfed.server.coordinator.state.state_store import StateStore
-from blockfed.server.coordinator.state.votes import collect_votes
+from blockfed.server.coordinator.state.votes import UnreachableMajorityError, collect_votes
 from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
@@ -243,6 +243,8 @@ class Coordinator:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
                 if isinstance(error, LeadershipTransferError):
                     successor = error.successor
+                elif isinstance(error, UnreachableMajorityError):
+                    successor = self.reachability.select_successor()
                 # etcd may be electing its own leader. This replica still holds the leader key, so
                 # it starts the next term at once; the others would wait for the leader timeout.
                 if isinstance(error, StoreUnavailableError) and not self._has_term_started:

@@ -113,7 +113,7 @@ def _is_replayable(context: LeaderContext, update: PersistedUpdate) -> bool:
         context.persisted.updates.get(update.key) is update
         and site is not None
         and site.credential_id == update.credential_id
-        and update.site not in context.state_store.round.updates
+        and context.state_store.round.admits_update(update.site, update.declaration)
         and find_assignment(context, update) is not None
         and not context.state_store.find_predecessor(site.name, update.declaration)
     )

@@ -85,6 +85,12 @@ class OpenRound:
             and declaration.encoding == member.update.encoding
         )
 
+    def admits_update(self, site: str, declaration: Declaration) -> bool:
+        """Return False if no upload of the update may start in this round's current state."""
+        if self.has_lost_updates and not self.has_sealed_update(site, declaration):
+            return False
+        return site not in self.updates and site not in self.deferred_sites
+
     def compute_age(self, base_number: int) -> int:
         """Return the rounds since a version. An extension must not expire the updates in flight."""
         extension_count = sum(e.version_number > base_number for e in self.layout.extensions)

@@ -87,9 +87,7 @@ def _can_start_upload(context: LeaderContext, site: SiteRecord, declaration: Dec
     open_round, other = context.state_store.round, context.updates.uploads_by_site.get(site.name)
     if other and not _can_replace_upload(other, declaration):
         return False
-    if open_round.has_lost_updates and not open_round.has_sealed_update(site.name, declaration):
-        return False
-    return site.name not in open_round.updates and site.name not in open_round.deferred_sites
+    return open_round.admits_update(site.name, declaration)
 
 
 def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool:
