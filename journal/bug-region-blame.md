@@ -28,4 +28,4 @@ The end with fewer updates was suspended, and its restricted update became stale
 Now the end with fewer updates that cannot be resent elsewhere is suspended. A first rule counted only restricted updates, and in a run of real processes lost
 three exited sites' persisted updates to save one, so those count too. **Cost:** more sites may resend.
 
-[Taking turns](bug-cut-link-turns.md) has since replaced that rule.
+**Open.** If both ends have such updates, as in the original case, one side's can become stale. [Taking turns](bug-cut-link-turns.md) was tried and undone.

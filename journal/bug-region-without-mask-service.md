@@ -6,8 +6,12 @@
 
 **Cause.** The leader suspended the machine that got no mask sums, but a group's last machine always serves, and the group remained the root of its share of the chunks.
 
-**Fix.** That failure now counts in the choice of roots, like a failed link between groups. Another group adds and unmasks the sums, so nothing is voided or resent.
+**Fix.** That failure now counts in the choice of roots, before any failed link between groups. Another group adds and unmasks the sums, so nothing is voided or resent.
 
-**Cost.** For up to 30 minutes after such a failure, the other groups compute that group's share of each version. Then the group is tried again, which delays one commit.
+**A regression.** At first it counted like a failed link, for 30 minutes. An independent test of the fix, by a model, ended the fault and then cut the link between the other two regions.
+The three roots tied, the link failed again, and healthy regions were suspended and voided: 145 s until the commit, and with crashed sites the sealed round was lost.
+Now each failure of a link discards the recorded mask failures, so such a group is tried again before the link is. Ranking only earlier rounds' mask failures lower would miss a fault that ends within the round.
 
-**Test.** `test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service` in `tests/deterministic/test_region_blame.py`.
+**Cost.** If both faults last, attempts alternate between them until an end of the link is suspended. For up to 30 minutes after such a failure, the other groups compute that group's share of each version. Then the group is tried again, which delays one commit.
+
+**Test.** `test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service` and the two tests after it in `tests/deterministic/test_region_blame.py`.

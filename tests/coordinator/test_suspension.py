@@ -33,7 +33,7 @@ def create_pool(timeout, names="abc"):
 
 def report_from_two_sites(pool, worker):
     for site in ("site-0", "site-1"):
-        pool.report_unreachable(site, [worker.address], site_count=6)
+        pool.report_unreachable(site, [worker.address])
     return pool.list_eligible_workers()
 
 

@@ -68,9 +68,7 @@ def test_group_whose_only_machine_has_no_route_is_suspended_although_it_has_more
     assert run_scenario(scenario, worker_locations=REGIONS).counts["voided_rounds"] > 0
 
 
-def list_uncounted_sites(
-    allowed_regions, exiting_region=None, crashing_sites=(), max_staleness=3, **options
-):
+def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=(), **options):
     """Return the sites whose updates become stale while us and eu cannot exchange sums."""
     uncounted_sites = []
 
@@ -87,7 +85,7 @@ def list_uncounted_sites(
         block_links(simulation, list_workers(simulation, "us"), list_workers(simulation, "eu"))
 
         await set_paused(simulation, False)
-        for offset in range(max_staleness + 1):
+        for offset in range(create_region_config().settings.rounds.max_staleness + 1):
             await wait_for_record(simulation, number + offset)
 
         counted_ids = list_counted_ids(simulation)
@@ -96,13 +94,7 @@ def list_uncounted_sites(
             site.node.start()
         simulation.region_injector.heal_region("eu")
 
-    config = create_region_config(allowed_regions=allowed_regions, **options)
-    rounds = config.settings.rounds.replace(max_staleness=max_staleness)
-    probe = config.probe.replace(max_staleness=max_staleness)
-    config = replace(config, settings=config.settings.replace(rounds=rounds), probe=probe)
-    result = run_with_regions(0, config, scenario)
-    if result.failures:
-        pytest.fail(result.format_report())
+    run_scenario(scenario, allowed_regions=allowed_regions, **options)
     return uncounted_sites
 
 
@@ -114,21 +106,14 @@ def test_cut_link_suspends_the_group_whose_updates_can_be_resent_elsewhere(locat
 
 
 def test_cut_link_spares_the_persisted_updates_of_more_exited_sites():
-    assert list_uncounted_sites({"site-2": ("eu",)}, "us", worker_locations=REGIONS) == []
+    sites = list_uncounted_sites({"site-2": ("eu",)}, "us", worker_locations=REGIONS)
+
+    assert set(sites) <= {"site-2"}
 
 
-@pytest.mark.parametrize("max_staleness", [1, 3])
-@pytest.mark.parametrize(
-    "locations", [WORKER_REGIONS, REGIONS], ids=["several machines", "one machine each"]
-)
-def test_restricted_updates_at_both_ends_of_a_cut_link_count(locations, max_staleness):
-    options = {"worker_locations": locations, "max_staleness": max_staleness}
-
-    assert list_uncounted_sites({"site-2": ("eu",), "site-3": ("us",)}, **options) == []
-
-
-def test_cut_link_spares_the_crashed_sites_of_the_larger_end():
-    options = {"worker_locations": REGIONS, "crashing_sites": ("site-3", "site-4")}
+@pytest.mark.parametrize("site", ["site-2", "site-5"], ids=["restricted", "unrestricted"])
+def test_cut_link_spares_a_crashed_site_at_the_end_with_a_restricted_update(site):
+    options = {"worker_locations": REGIONS, "crashing_sites": (site,)}
 
     assert list_uncounted_sites({"site-2": ("eu",)}, **options) == []
 
@@ -196,6 +181,40 @@ def test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service
         simulation.region_injector.heal_region("eu")
 
     assert run_scenario(scenario, is_masked=True).counts["voided_rounds"] == 0
+
+
+def test_region_adds_the_sums_of_a_cut_link_after_its_mask_failure_has_ended():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        block_links(simulation, list_workers(simulation, "us"), simulation.cluster.mask_nodes)
+        await simulation.wait_for_progress()
+        await simulation.wait_for_progress()
+        simulation.cluster.fabric.blocked_until.clear()
+
+        block_links(simulation, list_workers(simulation, "eu"), list_workers(simulation, "asia"))
+        await simulation.wait_for_progress()
+        await simulation.wait_for_progress()
+
+        simulation.region_injector.heal_region("eu")
+
+    result = run_scenario(scenario, is_masked=True, worker_locations=REGIONS)
+
+    assert result.counts["voided_rounds"] == 0
+
+
+def test_rounds_commit_while_the_third_region_of_a_cut_link_cannot_reach_the_mask_service():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        simulation.auditor.faulty_regions.update(("eu", "asia"))
+        block_links(simulation, list_workers(simulation, "us"), simulation.cluster.mask_nodes)
+        block_links(simulation, list_workers(simulation, "eu"), list_workers(simulation, "asia"))
+
+        await simulation.wait_for_progress()
+        await simulation.wait_for_progress()
+
+        simulation.cluster.fabric.blocked_until.clear()
+
+    run_scenario(scenario, is_masked=True, worker_locations=REGIONS)
 
 
 def test_sites_avoid_a_region_whose_budgets_are_too_small():

@@ -35,7 +35,7 @@ def test_restarted_majority_starts_without_the_absent_node(is_mask_node, seconds
     assert choose_startup_action(view) is StartupAction.START
 
 
-def test_two_of_six_sites_cannot_suspend_a_healthy_idle_worker():
+def test_two_sites_cannot_suspend_a_healthy_idle_worker():
     async def report_idle_worker():
         pool, workers = create_pool(timeout=0)
         return report_from_two_sites(pool, workers[0]), workers

@@ -156,14 +156,14 @@ def test_persisted_update_counts_although_its_region_stays_lost():
     assert not uncounted_ids
 
 
-def test_restricted_updates_at_max_staleness_at_both_ends_of_a_cut_link_count():
+def test_restricted_updates_at_both_ends_of_a_cut_link_count():
     allowed_regions = {"site-2": ("eu",), "site-3": ("us",)}
 
-    assert list_uncounted_sites(allowed_regions, max_staleness=0, worker_locations=REGIONS) == []
+    assert list_uncounted_sites(allowed_regions, worker_locations=REGIONS) == []
 
 
-def test_crashed_site_at_the_suspended_end_of_a_cut_link_counts():
-    options = {"worker_locations": REGIONS, "crashing_sites": ("site-5",)}
+def test_crashed_sites_at_the_suspended_end_of_a_cut_link_count():
+    options = {"worker_locations": REGIONS, "crashing_sites": ("site-3", "site-4")}
 
     assert list_uncounted_sites({"site-2": ("eu",)}, **options) == []
 

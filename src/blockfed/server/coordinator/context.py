@@ -294,8 +294,7 @@ class LeaderContext(LeaderTerm):
         self.schedule, self.last_error = self.build_schedule(), None
         self.observations.record_version(self.state_store.round.parent)
         for group in self.groups.values():
-            group.start_round()
-            self.schedule.extend_for_sites(group.resumed_sites, get_monotonic_time())
+            group.failure_count, group.sites = 0, set(group.uploads.by_site)
         self.await_expiring_updates()
         self.refresh_update_bytes()
         self.set_closing(False)

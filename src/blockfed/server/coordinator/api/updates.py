@@ -4,7 +4,6 @@ from collections.abc import Collection
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Address, Peer
 from blockfed.protocol.sites import (
     POLL_SECONDS,
@@ -105,16 +104,5 @@ async def _wait_for_replacement(
     def are_replaced() -> bool:
         return group.routing is None or set(addresses).isdisjoint(group.routing.addresses)
 
-    group.pool.report_unreachable(site, addresses, _count_active_sites(context, group))
+    group.pool.report_unreachable(site, addresses)
     await context.site_signals[site].wait_until(are_replaced, REPLACEMENT_TIMEOUT_SECONDS)
-
-
-def _count_active_sites(context: LeaderContext, group: WorkerGroup) -> int:
-    """Count the sites of this or the previous round, or the admitted ones if others must wait."""
-    if group.uploads.has_waiting_uploads:
-        return len(group.uploads.by_upload_id)
-    previous_count = sum(
-        (context.observations.sites[site].group_name or DEFAULT_GROUP_NAME) == group.name
-        for site in context.state_store.round.parent.ledger.updates_by_site
-    )
-    return max(len(group.sites), previous_count)

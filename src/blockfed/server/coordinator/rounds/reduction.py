@@ -136,7 +136,7 @@ class Reducer:
                 )
         except RequestError as error:
             if isinstance(error, RemoteTransferError):
-                self._links.record_failure(error, context.state_store.round, sealed.settings)
+                self._links.record_failure(error, context.state_store.round)
             for worker in placement.workers if error.code is ErrorCode.NO_QUORUM else ():
                 if worker.worker_id == error.node:
                     self._links.record_mask_failure(worker, sealed.round.number)

@@ -13,8 +13,7 @@ accumulators from its backup. A suspicion never voids a round.
 - Two worker machines cannot reach each other: The one that has failed with more machines is
   suspended, for 20 s and then four times as long each time, up to 10 minutes.
 - Sums do not cross between groups, whichever adds them: The machine that those failures share is
-  suspended from 60 s, if its group has another. Otherwise a whole group is, for 60 s, or until the
-  commit if updates wait for it.
+  suspended from 60 s, if its group has another. Otherwise a whole group is, for 60 s.
 - A worker is suspended once its delays or pauses add up to 8 s, or a step takes 20 s.
 """
 

@@ -25,7 +25,8 @@ def select_roots(
         sources = [name for name, ids in sealed.round.last_batch_ids.items() if block in ids]
         costs = {
             name: (
-                max(failure_counts.get((name, source), 0) for source in (name, *sources)),
+                failure_counts.get((name, name), 0),  # more recent than every link's failure
+                max((failure_counts.get((name, source), 0) for source in sources), default=0),
                 name not in sources,  # one more sum would be transferred
             )
             for name, region in regions.items()

@@ -51,9 +51,6 @@ class WorkerGroup:
         self.unreachable_at: dict[str, float] = {}  # by site: its last report of every worker
         self.fallback_gate = FallbackGate()
         self.suspended_until = -math.inf
-        # Those whose updates a suspension in the open round has voided, and no other group can get.
-        self.waiting_sites: set[str] = set()
-        self.resumed_sites: set[str] = set()  # `waiting_sites` of the previous round
         self.failure_count = 0  # of its steps, since the last batch or commit
         self.assignment: Assignment | None = None
         self.open_batch_id: SequenceId | None = None
@@ -92,13 +89,6 @@ class WorkerGroup:
     def suspend_workers(self) -> None:
         """Have the group count as lost, as long as another one serves."""
         self.suspended_until, self.failure_count = get_monotonic_time() + SUSPENSION_SECONDS, 0
-
-    def start_round(self) -> None:
-        """Reset the state of a round, and end a suspension for which updates wait."""
-        self.failure_count, self.sites = 0, set(self.uploads.by_site)
-        self.resumed_sites, self.waiting_sites = self.waiting_sites, set()
-        if self.resumed_sites:
-            self.suspended_until = -math.inf
 
     @contextmanager
     def reassign_on_error(self) -> Iterator[None]:

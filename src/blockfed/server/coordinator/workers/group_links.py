@@ -9,8 +9,6 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 from blockfed.concurrency import get_monotonic_time
-from blockfed.model.config import Settings
-from blockfed.model.ledger import AcceptedUpdate
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.rules.failure_policy import Fault
 from blockfed.server.coordinator.rules.reduction import Link
@@ -36,6 +34,10 @@ class _Failure(NamedTuple):
         return self.ends[0].group_name, self.ends[1].group_name
 
     @property
+    def is_mask_failure(self) -> bool:
+        return self.ends[0] == self.ends[1]
+
+    @property
     def machines(self) -> set[Machine]:
         return set(map(_get_machine, self.ends))
 
@@ -55,18 +57,17 @@ class GroupLinks:
         )
 
     def record_mask_failure(self, worker: WorkerInfo, round_number: int) -> None:
-        """Have other groups be the roots while `worker`, which got no mask sums, owns chunks."""
+        """Avoid the group of `worker`, which got no mask sums, as a root until a link fails."""
         self._failures.append(_Failure((worker, worker), round_number, get_monotonic_time()))
 
-    def record_failure(
-        self, error: RemoteTransferError, open_round: OpenRound, settings: Settings
-    ) -> None:
+    def record_failure(self, error: RemoteTransferError, open_round: OpenRound) -> None:
         """Once no root avoids the link, suspend a machine. Suspend a group if that cannot help."""
         members = (g.pool.members.get(error.node or "") for g in self._groups.values())
         if (holder := next(filter(None, members), None)) is None:
             return
         failure = _Failure((error.caller, holder.info), open_round.number, get_monotonic_time())
-        self._failures.append(failure)
+        # A mask failure may have ended, so its group is tried before this link is tried again.
+        self._failures = [f for f in self._failures if not f.is_mask_failure] + [failure]
         self._expire_failures()
         repeats = [f for f in self._failures if f.link == failure.link]
         if failure not in repeats or len(repeats) < MIN_FAILURE_COUNT:
@@ -84,33 +85,16 @@ class GroupLinks:
             pool = self._groups[worker.group_name].pool
             pool.suspend_machine(worker.worker_id, str(error), Fault.FAILED_REMOTE_LINK)
         elif sum(f in current for f in repeats) >= MIN_FAILURE_COUNT:
-            names = [end.group_name for end in common_ends or failure.ends]
-            name = self._suspend_group(names, open_round, settings)
+            name = min(
+                (end.group_name for end in common_ends or failure.ends),
+                key=lambda name: (
+                    -self._count_peers(name),
+                    self._count_confined_updates(name, open_round),
+                    open_round.group_update_counts[name],
+                ),
+            )
             logger.warning("group %r is suspended: %r cannot read from %r", name, *failure.link)
-
-    def _suspend_group(self, names: list[str], open_round: OpenRound, settings: Settings) -> str:
-        """Suspend the group of `names` that loses the fewest updates, and return its name.
-
-        One with confined updates that can wait returns in the next round, and then has precedence.
-        """
-        confined = {name: self._list_confined_updates(name, open_round) for name in names}
-        waiting_sites = {
-            name: {u.site for u in updates if open_round.can_wait(u.base_version, settings)}
-            for name, updates in confined.items()
-            if not open_round.is_sealed  # a sealed update has no later round
-        }
-        name = min(
-            names,
-            key=lambda name: (
-                -self._count_peers(name),
-                len(confined[name]) - len(waiting_sites.get(name, ())),
-                any(update.site in self._groups[name].resumed_sites for update in confined[name]),
-                open_round.group_update_counts[name],
-            ),
-        )
-        self._groups[name].suspend_workers()
-        self._groups[name].waiting_sites |= waiting_sites.get(name, set())
-        return name
+            self._groups[name].suspend_workers()
 
     def _has_replacement(self, worker: WorkerInfo) -> bool:
         members = self._groups[worker.group_name].pool.members.values()
@@ -120,23 +104,20 @@ class GroupLinks:
             if member.info.machine != worker.machine
         )
 
-    def _list_confined_updates(
-        self, group_name: str, open_round: OpenRound
-    ) -> list[AcceptedUpdate]:
-        """Return the group's updates that no other active group may receive after a void.
+    def _count_confined_updates(self, group_name: str, open_round: OpenRound) -> int:
+        """Count the group's updates that no other active group may receive after a void.
 
         Their `allowed_regions` exclude those groups, or they are persisted, so their sites may
         have exited.
         """
         regions = {g.region for g in self._groups.values() if g.is_active and g.name != group_name}
         table = open_round.table
-        return [
-            member.update
+        return sum(
+            table.get_member(site).persisted is not None
+            or (member.allowed_regions is not None and regions.isdisjoint(member.allowed_regions))
             for site, member in table.members.items()
             if member.group_name == group_name and site in open_round.updates
-            if table.get_member(site).persisted is not None
-            or (member.allowed_regions is not None and regions.isdisjoint(member.allowed_regions))
-        ]
+        )
 
     def _count_partners(self, machine: Machine) -> int:
         return len({m for f in self._failures if machine in f.machines for m in f.machines})

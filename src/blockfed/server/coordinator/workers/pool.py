@@ -40,7 +40,6 @@ RECONCILE_SECONDS_PER_UPLOAD = 5e-5
 RETRY_INTERVAL_SECONDS = 0.2
 CHECKS_PER_TIMEOUT = 40
 MIN_REPORTING_SITES = 2
-SITES_PER_REPORT = 3  # a third of the sites must report a worker, so that a few cannot suspend it
 CRASH_LOOP_RESTART_COUNT = 3
 MAX_DRAIN_LOOP_SECONDS = 180  # between two starts; a later one after a drain was planned
 LATENCY_SMOOTHING = 0.1
@@ -257,9 +256,8 @@ class WorkerPool:
                 self._suspend_members([member], str(error), Fault.FAILED_COMMAND)
             raise
 
-    def report_unreachable(self, site: str, addresses: Iterable[Address], site_count: int) -> None:
-        """Suspend a worker that serves no site, and that enough of `site_count` cannot reach."""
-        min_count = max(MIN_REPORTING_SITES, site_count / SITES_PER_REPORT)
+    def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
+        """Suspend a worker that several sites cannot reach and that exchanges chunks with none."""
         unreachable = set(addresses)
         members = [m for m in self.members.values() if m.info.address in unreachable]
         if len(members) >= max(len(self.list_eligible_workers()), 2):
@@ -267,7 +265,7 @@ class WorkerPool:
         for member in members:
             member.reporting_sites.add(site)
             is_idle = get_monotonic_time() - member.active_at > self._timeout
-            if is_idle and len(member.reporting_sites) >= min_count:
+            if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
                 cause = f"unreachable for {len(member.reporting_sites)} sites"
                 self._suspend_members([member], cause, Fault.REPORTED_UNREACHABLE)
 
