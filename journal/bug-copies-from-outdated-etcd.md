@@ -20,12 +20,18 @@ A commit that the replica had not yet seen also looked like a loss, and caused a
 **A false warning,** found by a fourth test: it also named a command that the backup had, or that the operator had repeated. A restore now omits each one whose command and arguments the audit log has
 from the reused sequence number on, and prints the time and the arguments of the others.
 
-**Repeating the lost actions.** Their order is known if one loss happened, and only repeated revocations, sites' revocations, key renewals or a pause followed it: those commute with every command. A restore now repeats them then.
+**Repeating the lost actions was tried, and undone.** A restore repeated them if one loss had happened, and only revocations, key renewals or a pause followed it, because those commute with every command.
+A fifth test showed that the audit log lacks a command that changes nothing. After the loss of `version name 1 release`, the operator ran `round pause` and `version name 0 release`, and the restore silently moved the name to 1.
 
-**Still open:** after another command or a version, it only names them. The inputs do not show the right state. Suppose that etcd loses `version unpin 3`, and the operator then runs `version name 3 release`.
+**Still open:** after any logged command, it only names them. The inputs do not show the right state. Suppose that etcd loses `version unpin 3`, and the operator then runs `version name 3 release`.
 One operator believes that the version is unpinned; another has seen it pinned, and therefore sends no `version pin`. The disks are the same, and a repeated `unpin` is wrong for the second.
 A table of the pairs that conflict was rejected on paper for that reason, and because `model extend` and `accept-loss` conflict with commands of other kinds.
 
+Two more cases are open, and no fix was run for either:
+
+- If nothing but such an unlogged command follows the loss, a restore repeats the lost one over it. Logging every command would end that, but would also log each retry.
+- If two versions follow the loss without a command, the copy drops the lost action, like those that a ledger has. Keeping it needs the ledger's `action_count` in the replica's copy task, which has only the version number.
+
 **Cost.** One read of the copies at the start, and the decoding of each changed charge or statistic.
 
-**Test.** `tests/replica/test_etcd_copies.py`.
+**Test.** `tests/replica/test_etcd_copies.py`, and `tests/known_issues/test_lost_state.py`.

@@ -7,6 +7,7 @@ import pytest
 
 from blockfed.protocol.errors import RequestError
 from blockfed.server.cluster.backup import write_backup
+from tests.control.harness import create_cluster, run_command
 from tests.control.test_restore import move_data_aside, restore_cluster
 from tests.masks import harness as masks
 from tests.metadata.harness import run_scenario
@@ -81,3 +82,13 @@ def test_charges_outlast_a_restore_of_the_site_and_the_cluster(backed_up_cluster
     dp_cluster.synchronize_ledger(old_directory)
 
     assert count_charged_steps(old_directory) == 8
+
+
+def test_command_that_changes_nothing_can_supersede_a_lost_one(tmp_path):
+    """Only a logged action stops a restore from repeating one that an external etcd has lost."""
+    with create_cluster(tmp_path, replica_count=1) as cluster:
+        for _ in range(2):
+            run_command(cluster, "version", "name", 0, "release", "--move")
+        commands = [action.command for action in cluster.operator.list_actions(TIMEOUT_SECONDS)]
+
+    assert commands.count("version name") == 2

@@ -107,8 +107,10 @@ def test_restore_names_the_superseded_actions(run_replica, tmp_path, caplog, key
     actions = read_pending_actions(tmp_path, restored, ())
 
     assert "version name" not in [action.command for action in actions]
-    for command in ("version pin", "version name"):
-        assert f"`{command}` by a at 1970-01-01T00:00:10+00:00 is not restored" in caplog.text
+    assert [message.partition(",")[0] for message in caplog.messages] == [
+        f"`{command}` by a at 1970-01-01T00:00:10+00:00 is not restored"
+        for command in ("version pin", "version name")
+    ]
 
 
 def test_commit_that_the_replica_has_not_seen_supersedes_nothing(run_replica, caplog):
@@ -166,13 +168,21 @@ REVOCATIONS = build_action("revocations repeat", 20)
 LATER_PIN = build_action("version pin", 20, number=0)
 
 
-def test_restore_repeats_lost_actions_that_only_commutative_ones_follow(restore_histories, caplog):
-    revocation = build_action("site revoke", 21, sequence=1, name="a")
+@pytest.mark.parametrize("command", ["round pause", "revocations repeat", "site revoke"])
+def test_restore_repeats_no_lost_action_after_any_command(restore_histories, caplog, command):
+    """A later `version name` that changed nothing is confirmed, but not logged."""
+    later_action = build_action(command, 20)
 
-    actions = restore_histories([LOST_NAME, LOST_UNNAME], [REVOCATIONS, revocation])
+    assert restore_histories([LOST_NAME, LOST_UNNAME], [later_action]) == [later_action]
+    assert [text.split("`")[1] for text in caplog.messages] == ["version name", "version unname"]
 
-    assert actions == [REVOCATIONS, LOST_NAME, revocation, LOST_UNNAME]
-    assert not caplog.text
+
+def test_restore_names_lost_actions_of_one_second_in_their_order(restore_histories, caplog):
+    actions = [build_action("version pin", 10, index, number=index) for index in range(12)]
+
+    restore_histories(sorted(actions, key=lambda action: str(action.sequence)), [REVOCATIONS])
+
+    assert [text.rpartition(" ")[2] for text in caplog.messages] == [f"{i}}}" for i in range(12)]
 
 
 def test_restore_repeats_no_lost_action_after_a_version(restore_histories, caplog):
@@ -206,5 +216,20 @@ def test_restore_does_not_name_a_repeated_action(restore_histories, caplog, numb
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md: they may conflict")
-def test_restore_repeats_a_lost_action_that_another_command_follows(restore_histories):
-    assert LOST_NAME in restore_histories([LOST_NAME], [LATER_PIN])
+@pytest.mark.parametrize("later_action", [LATER_PIN, REVOCATIONS], ids=["operator", "replica"])
+def test_restore_repeats_a_lost_action_that_another_command_follows(
+    restore_histories, later_action
+):
+    assert LOST_NAME in restore_histories([LOST_NAME], [later_action])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md: the copy drops it")
+def test_restore_repeats_or_names_a_lost_action_after_two_versions(run_replica, tmp_path, caplog):
+    run_replica({"actions/6/0": LOST_NAME.encode()}, 5)
+    for latest_number in (5, 6, 7):
+        run_replica({}, latest_number)
+    caplog.clear()
+    ledger = SimpleNamespace(actions=(), action_count=0)
+    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=7))
+
+    assert LOST_NAME in read_pending_actions(tmp_path, restored, ()) or "release" in caplog.text

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from blockfed.model.evaluation import EvaluationReport
-from blockfed.model.ledger import Action, Ledger
+from blockfed.model.ledger import Action
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.control import Snapshot
 from blockfed.protocol.statistics import SiteStatistics
@@ -15,17 +15,9 @@ from blockfed.server.cluster.restore_actions import (
     format_arguments,
 )
 from blockfed.server.cluster.restore_source import RestoreSource
-from blockfed.server.coordinator.records import (
-    ACTION_PREFIX,
-    EVALUATION_PREFIX,
-    RENEWAL_COMMAND,
-    STATISTICS_PREFIX,
-)
+from blockfed.server.coordinator.records import ACTION_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX
 from blockfed.server.coordinator.state.audit import decode_action, list_new_actions
 from blockfed.server.replica.etcd_copies import SUPERSEDED_PREFIX, read_prefix_copy
-
-# No command's effect depends on its order relative to these.
-COMMUTATIVE_COMMANDS = IGNORED_COMMANDS | {RENEWAL_COMMAND, "revocations repeat", "site revoke"}
 
 logger = logging.getLogger(__name__)
 
@@ -54,31 +46,20 @@ def read_pending_actions(
         message = "the survivor's open round lacks the first %d actions after version %d"
         logger.warning(message, count, restored.manifest.number)
     if lost_actions:
-        logged_actions += [*actions, *earlier_actions]
-        actions += _select_repeatable_actions(lost_actions, logged_actions, restored.ledger)
-    return sorted(actions, key=lambda action: action.sequence)
+        _warn_of_lost_actions(lost_actions, [*logged_actions, *actions, *earlier_actions])
+    return actions
 
 
-def _select_repeatable_actions(
-    lost_actions: Sequence[Action], logged_actions: Iterable[Action], ledger: Ledger
-) -> list[Action]:
-    """Return the `lost_actions` unless a command or a version followed them. Then warn of each."""
-    sequences = [action.sequence for action in lost_actions]
-    first_sequence = min(sequences)
+def _warn_of_lost_actions(lost_actions: Sequence[Action], logged_actions: Iterable[Action]) -> None:
+    """None may be repeated: the audit log lacks each later command that changed nothing."""
+    first_sequence = min(action.sequence for action in lost_actions)
     later_actions = [action for action in logged_actions if action.sequence >= first_sequence]
-    if (
-        ledger.action_count <= first_sequence
-        and len(set(sequences)) == len(sequences)  # several losses have no known order
-        and all(a.command in COMMUTATIVE_COMMANDS for a in later_actions if a not in lost_actions)
-    ):
-        return [action for action in lost_actions if action not in later_actions]
     later_commands = [(action.command, action.arguments) for action in later_actions]
-    for action in sorted(lost_actions, key=lambda action: action.created_at):
+    for action in sorted(lost_actions, key=lambda action: (action.created_at, action.sequence)):
         is_repeated = (action.command, action.arguments) in later_commands
         if not is_repeated and action.command not in IGNORED_COMMANDS:
             message = "%s is not restored, because etcd lost it before later changes: %s"
             logger.warning(message, describe_action(action), format_arguments(action))
-    return []
 
 
 def list_pending_reports(
