@@ -57,7 +57,8 @@ async def extend_model(
     new_layout = layout.select_extensions((*layout.extensions, extension))
     path = directory / EXTENSIONS_FILE_NAME
     committed = await asyncio.to_thread(_read_committed_extensions, path)
-    if names := find_changed_blocks(committed, new_layout.schema):
+    existing_conflicts = find_changed_blocks(committed, layout.schema)
+    if names := find_changed_blocks(committed, new_layout.schema) - existing_conflicts:
         raise ExtensionRefusedError(
             f"a restore has lost other blocks {format_names(names)}, and each site that fetched "
             "those would refuse the new model; use the same tensors, or new names for the blocks "
