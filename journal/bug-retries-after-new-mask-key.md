@@ -10,6 +10,9 @@ Each pair was below K, so two rounds held the block, and no update had an effect
 **Fix.** The mask service has one key. So if the first and the last accepted envelope name different keys, the leader runs that check at once. It refuses the old updates, and voids their groups, as it would have before the seal.
 Until a site submits under the new key, the retries still wait, as they do for any accepted update.
 
-**Cost.** Two lookups in each step of a masked round's scheduler.
+**A second case,** found by another model's test: if the leader was killed as the jobs repeated, some retries raised `WithdrawnUpdateError`. The resumed update had not yet been checked against the policy,
+so the retry joined it, and shared its withdrawal. A masked submission now first waits for each resumed update whose key is no longer the pinned one.
+
+**Cost.** Two lookups in each step of a masked round's scheduler, and one read of the policy for each resumed masked update in a submission.
 
 **Test.** `tests/masks/test_new_key.py`.

@@ -1,5 +1,6 @@
 """The round after a new key of the mask service."""
 
+import asyncio
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +9,7 @@ import numpy as np
 from blockfed import Client
 from blockfed.operator.masks import MaskAdministrator
 from blockfed.site.privacy.mask_setup import set_up_masking
+from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
 from tests.deterministic.test_masked_rounds import get_hold_reasons
 from tests.masks.harness import TIMEOUT, create_cluster
 from tests.support import run_blockfed
@@ -58,4 +60,38 @@ def test_retries_after_a_new_key_count_with_the_first_submissions(tmp_path):
         record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
 
     assert get_hold_reasons(record) == {}
+    assert (record.manifest.number, len(record.ledger.updates)) == (1, 4)
+
+
+def test_retry_does_not_share_the_late_withdrawal_of_a_resumed_update(tmp_path, monkeypatch):
+    """In an outage of the leader, the resumed update can get the profile after the retry does."""
+    is_awaited = asyncio.Event()
+    authorize_update, wait_until_accepted = (
+        UpdateDelivery._authorize_update,
+        PendingUpdate.wait_until_accepted,
+    )
+
+    async def delay_authorization(self, update, plan=None):
+        if update.is_resumed:
+            await is_awaited.wait()
+        return await authorize_update(self, update, plan)
+
+    async def record_wait(self):
+        is_awaited.set()
+        await wait_until_accepted(self)
+
+    with create_cluster(tmp_path) as cluster:
+        directories = [cluster.enroll_site(f"site-{index}") for index in range(4)]
+        submit_update(directories[0])
+        cluster.operator.pause_rounds(TIMEOUT)
+        replace_mask_key(cluster, directories)
+        cluster.operator.resume_rounds(TIMEOUT)
+        for directory in directories[1:]:
+            submit_update(directory)
+        monkeypatch.setattr(UpdateDelivery, "_authorize_update", delay_authorization)
+        monkeypatch.setattr(PendingUpdate, "wait_until_accepted", record_wait)
+
+        submit_update(directories[0])
+
+        record = cluster.operator.get_record(cluster.close_round(TIMEOUT), TIMEOUT)
     assert (record.manifest.number, len(record.ledger.updates)) == (1, 4)

@@ -263,6 +263,7 @@ class Site:
         masking = await run_until_cancelled(self._prepare_privacy(profile), is_cancelled)
         await self._delivery.wait_for_withdrawals()
         if masking:
+            await run_until_cancelled(self._delivery.wait_for_replaced_keys(), is_cancelled)
             await run_until_cancelled(self._delivery.wait_for_fallbacks(), is_cancelled)
 
         async def write_draft(precision: Encoding) -> tuple[OutboxEntry, Path]:

@@ -40,7 +40,12 @@ from blockfed.site.privacy.masked_update_ids import (
     release_update_id,
     replace_update_id,
 )
-from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError, WithdrawnUpdateError
+from blockfed.site.privacy.policy import (
+    POLICY_FILE_NAME,
+    PolicyError,
+    WithdrawnUpdateError,
+    read_policy,
+)
 from blockfed.site.privacy.residency import check_server_regions
 from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.submission.equivalent_updates import find_equivalent_ids, find_unrecorded_ids
@@ -153,6 +158,15 @@ class UpdateDelivery:
             if update.is_resumed and await asyncio.to_thread(self._outbox.has_fallback, update_id):
                 with contextlib.suppress(BlockfedError, OSError):  # those concern only that update
                     await update.wait_until_accepted()
+
+    async def wait_for_replaced_keys(self) -> None:
+        """Wait for the withdrawal of each resumed update whose mask key is no longer pinned."""
+        for update in list(self.pending_updates.values()):
+            if update.is_resumed and (envelope := update.declaration.envelope):
+                policy = await asyncio.to_thread(read_policy, self._directory)
+                if envelope.header.service_key != policy.mask_service_key:
+                    with contextlib.suppress(BlockfedError, OSError):  # those of that update
+                        await update.wait_until_accepted()
 
     async def wait_for_withdrawals(self) -> None:
         """A retry may have the ID of a withdrawn update, and must not share its error."""
