@@ -51,7 +51,6 @@ def count_examined_objects(phase, info):
 
 is_idle, is_collected, examined_counts = threading.Event(), threading.Event(), []
 initial_objects = [[] for _ in range(100_000)]
-gc.freeze()
 garbage_collection.MIN_INTERVAL_SECONDS = 0.01
 garbage_collection._wait_until_idle = lambda timeout: is_idle.wait()
 garbage_collection.defer_full_collections(is_single_pass=True)
