@@ -8,9 +8,15 @@
 
 **Fix.** A revocation also records the name, in `revoked-sites/`, and a roster skips it until `site invite NAME`. A field in `revocations.json` would stop older releases.
 
-**What it missed,** as another model's test showed: a named operator's directory had the name, but only the first directory can invite. A session now sends each such name that the registry lacks,
-and the leader stores it as a revoked site. That is a new endpoint, because `site revoke` must refuse a mistyped name.
+**Still open,** as another model's test showed: a named operator's directory has the name, but only the first directory can invite.
 
-**Cost.** One empty file for each revoked site. No directory knows the names that a release before 0.4.1 revoked.
+**Tried and undone.** Each session sent the names that the registry lacked to a new endpoint, and the leader stored them as revoked sites. A third test found three regressions:
+
+- A file such as `.DS_Store` among the names made every command fail. Filtering the names would fix that.
+- A lost `mayo` was stored beside a new `Mayo`, which could then not be invited again. A comparison in lowercase would fix that.
+- A site that the first directory had readmitted, as for a new key, was stored as revoked. The named directory cannot learn of a readmission unless it runs a command before the loss,
+  and an empty file does not say which credential was revoked. A fix needs that credential ID in the file, and the first directory's record of each ID that it has replaced.
+
+**Cost.** One empty file for each revoked site. Only the directory that revoked the site knows its name, and none from before 0.4.1.
 
 **Test.** `tests/operations/test_roster_after_restore.py`.

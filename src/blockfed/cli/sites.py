@@ -27,7 +27,7 @@ from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.operator.invitation import check_valid_days, invite_sites, is_invitation_expired
 from blockfed.operator.operator import Operator
-from blockfed.operator.revoked_names import list_revoked_names, remove_revoked_name
+from blockfed.operator.revocation import list_revoked_names, remove_revoked_name
 from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities, read_roster
 from blockfed.protocol.membership import Registry, SiteRecord, SiteState
 from blockfed.storage.files import create_directory, write_file_durably

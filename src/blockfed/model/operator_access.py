@@ -49,7 +49,6 @@ FEDERATION_READ_PATHS = frozenset({"/v1/operator/operators/list"})
 FEDERATION_PATHS = frozenset(
     {
         *("/v1/operator/sites/revoke", "/v1/operator/sites/revoke-batch"),
-        "/v1/operator/sites/revoke-lost",
         *("/v1/operator/studies/add", "/v1/operator/studies/state", "/v1/operator/studies/file"),
         *("/v1/operator/snapshot", "/v1/study/federation"),
     }

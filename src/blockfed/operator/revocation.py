@@ -1,11 +1,11 @@
 """Revokes sites, and records that in the operator's directory."""
 
 from collections.abc import Iterable
+from pathlib import Path
 
 from blockfed.client.revocations import record_revocations
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
-from blockfed.operator.revoked_names import REVOKED_SITES_DIRECTORY_NAME
 from blockfed.operator.roster import build_entry
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -19,6 +19,18 @@ from blockfed.protocol.membership import (
     SiteState,
 )
 from blockfed.storage.files import create_directory, sync_directory
+
+# An empty file for each revoked name, because a restore can lose the site's credential ID.
+REVOKED_SITES_DIRECTORY_NAME = "revoked-sites"
+
+
+def list_revoked_names(directory: Path) -> set[str]:
+    """Return the sites that the operator's `directory` has revoked, and not invited since."""
+    return {path.name for path in directory.glob(f"{REVOKED_SITES_DIRECTORY_NAME}/*")}
+
+
+def remove_revoked_name(directory: Path, name: str) -> None:
+    (directory / REVOKED_SITES_DIRECTORY_NAME / name).unlink(missing_ok=True)
 
 
 def revoke_sites(

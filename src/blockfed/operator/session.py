@@ -18,7 +18,6 @@ from blockfed.model.evaluation import SiteResult, Summaries
 from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
-from blockfed.operator.revoked_names import list_revoked_names
 from blockfed.protocol import membership, operators
 from blockfed.protocol.control import SET_PAUSED
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -161,24 +160,11 @@ class OperatorSession(VersionReader):
         """
         revocations = await asyncio.to_thread(read_revocations, self.directory)
         if revoked_ids := set(revocations.revoked_credentials):
-            sites = (await self._leader.call(membership.LIST_SITES, Empty())).sites
-            for site in sites:
+            for site in (await self._leader.call(membership.LIST_SITES, Empty())).sites:
                 if site.credential_id in revoked_ids and site.state is not SiteState.REVOKED:
                     await self._leader.call(membership.REVOKE_SITE, SiteName(name=site.name))
                     logger.warning("site %r is revoked again; the cluster had lost that", site.name)
-            names = await asyncio.to_thread(list_revoked_names, self.directory)
-            await self._revoke_lost_sites(sorted(names.difference(site.name for site in sites)))
         self._has_repeated_revocations = True
-
-    async def _revoke_lost_sites(self, names: Sequence[str]) -> None:
-        size = membership.MAX_SITES_PER_REQUEST
-        for start in range(0, len(names), size):
-            request = membership.SiteNames(names=tuple(names[start : start + size]))
-            try:
-                await self._leader.call(membership.REVOKE_LOST_SITES, request)
-            except RequestError as error:  # a leader of 0.4.0 lacks the endpoint
-                if error.code not in (ErrorCode.NOT_FOUND, ErrorCode.FORBIDDEN):
-                    raise
 
     async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
         if self._network.credentials.peer.access:

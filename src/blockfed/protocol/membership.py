@@ -153,8 +153,6 @@ LIST_SITES = Call("/v1/operator/sites/list", _OPERATORS, Empty, Registry)
 UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteRecord)
 REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, RevocationResult)
 REVOKE_SITES = Call("/v1/operator/sites/revoke-batch", _OPERATORS, SiteNames, RevocationResult)
-# From release 0.4.1. It stores each name that the registry lacks as a revoked site.
-REVOKE_LOST_SITES = Call("/v1/operator/sites/revoke-lost", _OPERATORS, SiteNames, Empty)
 REVOKE_CREDENTIAL = Call("/v1/operator/credentials/revoke", _OPERATORS, Revocation, Empty)
 # From protocol version 5: states that the node of a credential returns with the next credential ID.
 RECORD_REISSUE = Call("/v1/operator/credentials/reissue", _OPERATORS, Revocation, Empty)

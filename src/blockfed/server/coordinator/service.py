@@ -178,7 +178,6 @@ class Coordinator:
         self.add_route(router, membership.UPDATE_SITE, api.membership.update_site)
         self.add_route(router, membership.REVOKE_SITE, api.membership.revoke_site)
         self.add_route(router, membership.REVOKE_SITES, api.membership.revoke_sites)
-        self.add_route(router, membership.REVOKE_LOST_SITES, api.membership.revoke_lost_sites)
         self.add_route(router, membership.REVOKE_CREDENTIAL, api.membership.revoke_credential)
         self.add_route(router, membership.RECORD_REISSUE, record_reissue)
         self.add_route(router, membership.REPEAT_REVOCATIONS, api.membership.repeat_revocations)

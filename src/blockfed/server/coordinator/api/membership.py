@@ -24,7 +24,6 @@ from blockfed.protocol.membership import (
 )
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import POLL_SECONDS
-from blockfed.security.authority import generate_credential_id
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
@@ -131,28 +130,6 @@ async def revoke_sites(context: LeaderContext, peer: Peer, request: SiteNames) -
         await context.site_signals[accepted_names[0]].wait(REVOCATION_POLL_SECONDS)
     detail = f"the open round still holds an update of {format_names(accepted_names)}"
     raise RequestError(ErrorCode.UNAVAILABLE, detail)
-
-
-async def revoke_lost_sites(context: LeaderContext, peer: Peer, request: SiteNames) -> Empty:
-    """Record the revoked sites that a restore has lost, so that no roster invites them."""
-    names = sorted(set(request.names))
-
-    def build_records() -> list[SiteRecord]:
-        return [
-            SiteRecord(
-                name=name,
-                credential_id=generate_credential_id(),
-                modalities=(),
-                state=SiteState.REVOKED,
-            )
-            for name in names
-            if name not in context.state_store.registry
-        ]
-
-    await context.confirm_leadership()
-    action = build_action(peer, "site revoke", names=[site.name for site in build_records()])
-    await context.state_store.save_sites(build_records, action)
-    return Empty()
 
 
 async def revoke_credential(context: LeaderContext, peer: Peer, request: Revocation) -> Empty:
