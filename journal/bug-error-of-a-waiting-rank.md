@@ -10,6 +10,8 @@
 **Fix.** The waiting rank first leaves the loop, so that the shards are saved. It then waits in a collective that the other rank never joins, and raises with Gloo's reason. The oracle's exemption is deleted.
 Seeds 9311, 57021 and 57023 then passed, with 72 jobs each. So did 36 jobs that were all planned to end this way.
 
+A review, by a model, noted that the oracle's pattern for Gloo then matched this error in any job, even after the timeout. It now accepts it only with a closed connection, on the rank that the plan did not end, in an FSDP2 job that one rank ends.
+
 **Found beside it.** In a continuous block, a rank that left by an exception did not switch a schedule-free optimizer to the mode of the load. If rank 0 left by `sys.exit` at the same boundary, it committed
 shards of two modes: 0.75 and 0.875 for equal training. Every rank now switches. A rank that waits at the block's end also counts as an orderly exit, so rank 0 submits the steps instead of dropping them.
 

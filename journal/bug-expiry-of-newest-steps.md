@@ -6,7 +6,8 @@ which no update had offered, once other sites had changed the block. The loop ch
 **Cause.** A held block [was kept and dropped whole](held-blocks.md), because the difference of two states subtracts held progress after a reset.
 
 **Fix.** The progress keeps each held block's values from the round's start. When the hold ends, that round's change is carried at half, like the steps after a continuous loop's snapshot,
-with its own examples. That needs proof that it never counted: the block is unchanged, or no update has offered it. A block is left out if the round did not train it on data. Releases up to 0.4.0 ignore the new tensors and metadata, and drop the block.
+with its own examples. That needs proof that it never counted: the block is unchanged, or no update has offered it. A block is left out if the round did not train it on data, or undid over a tenth of
+a tensor's held progress. Releases up to 0.4.0 ignore the new tensors and metadata, and drop the block.
 
 **Is that change useful?** `alternatives/expired_progress.py` holds a small network for four rounds, with 1,000 synthetic examples and 20 seeds. The table has the held-out loss after one more round,
 from the carried start minus that from the version.
@@ -27,10 +28,13 @@ Under a limit, a round that an update has offered therefore expires as before, a
 round's examples twice, which a test confirmed: the first call's progress was taken for an interrupted job's. Each call now compares with the progress from the round's start.
 Tests: `test_repeated_submit_counts_the_newest_examples_once` and the next one.
 
-**A small bias vetoed its block.** In that test's plain AdamW training, only 5 of 10 expiries carried the newest steps, because a bias of 4 elements moved back by a tenth. A sum over the block would hide a small tensor's reset.
-No block is left out now. In such a tensor, each element's start moves toward the version as far as the round has moved it back, so the difference subtracts no held progress.
+**A small bias vetoes its block (open).** In that test's plain AdamW training, only 5 of 10 expiries carried the newest steps, because a bias of 4 elements moved back by a tenth. A sum over the block would hide a small tensor's reset.
+Commit 62ee67c5 replaced the veto with a clamp. In such a tensor, each element's start moved toward the version as far as the round had moved it back, so the difference subtracted no held progress.
 That is exact after a whole or a partial reset. Removing the projection on the held progress is not: after a reset of half the rows, it adds that progress to the other half.
-An adapter that the last round merged carries half of its held product in the base, which no version has counted.
+
+**The clamp was undone.** An independent test, by a model, merged an adapter in the last round, zeroed B and reinitialized A, as ReLoRA does. That preserves the function, but half of it does not, because the product is not linear.
+The next version lost 16-23% of its own adapter's product, and the effective weight changed by 0.30-0.41, against 0.06 for all training and 0.01 with the veto. No rule for single tensors or elements can see that coupling, so the
+whole block is left out again. Exempting small tensors was rejected by reasoning: an adapter's scale or a norm's weight is small too. Test: `tests/torch_adapter/test_expired_adapter.py`.
 
 **Carrying every round within `max_staleness`** was tried in the same script. It needs a second copy, from the end of the hold's first round. Each cell has the difference in loss, and the seeds that were worse.
 
@@ -43,9 +47,9 @@ An adapter that the last round merged carries half of its held product in the ba
 
 The clamp changes little. Carrying more rounds helps an untrained block up to four times more, and harms a trained one six times more. Carried steps also start a new hold, so they could count at twice `max_staleness`. It was not adopted.
 
-**Still open.** The rounds between the oldest and the newest expire too. A step that moves an element back toward the version has the values of a reset, and expires.
+**Still open.** The rounds between the oldest and the newest expire too. A round that has undone held progress expires whole.
 A continuous loop carries only the steps after its snapshot, and its exit does not keep an earlier job's start.
 
 **Cost.** In a round that continues a hold, a second selection of blocks and one pass over the held tensors. The progress file has those tensors twice.
 
-**Tests.** `tests/torch_adapter/test_progress_expiry.py` has these cases, two of them as strict expected failures.
+**Tests.** `tests/torch_adapter/test_progress_expiry.py` has these cases, three of them as strict expected failures.

@@ -14,6 +14,12 @@ those start no collective, so here they only wait for the 3 s. Copying small sha
 
 **Still open.** `sys.exit` on one rank, a handler that raises, and an overdue signal that reached only some ranks.
 
+**Replicas of unequal speed (open).** An independent test, by a model, found that HSDP's replicas share no collective in a validation, so a slow one does not reach the highest count in 3 s. The steps are dropped.
+If the program catches Ctrl-C, the ranks continue after different collectives, and hang. Commit 7d031b03, before this fix, hung in that job too, and also with replicas of equal speed.
+
+Taking the highest count within the shard group was tried. It kept the steps of that validation. But in a long gradient accumulation with one slow replica, a caught Ctrl-C then hung all ranks, which the present rule survives (one run each):
+there, the replicas must stop after the same all-reduce, and no count tells whether a backward pass follows a forward pass. It was not adopted. Test: `tests/known_issues/test_replicated_shards.py`.
+
 **Cost.** None before a signal. An exit that no call of a sharded module follows starts after 13 s instead of 10.
 
 **Test.** `tests/torch_adapter/test_sharded_validation.py`.

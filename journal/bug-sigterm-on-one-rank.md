@@ -5,9 +5,17 @@
 **Cause.** Only rank 0's signal ended all ranks at a boundary. Another rank left alone, after 10 s or at the end of Lightning's batch. Rank 0 then failed in a collective, which counted as any exception.
 
 **Fix.** Such a rank sets a flag in the process group's store. Rank 0 reads it at a boundary twice a second, and ends every rank as after its own signal.
-If the program or the trainer handles the signal, only the leaving rank sets a flag, and rank 0 takes its own error for the signal's effect. The boundary's checksums still decide what is sent.
+If the program or the trainer handles the signal, that rank sets another flag, and a leaving rank 0 takes its own error for the signal's effect. The boundary's checksums still decide what is sent.
 
-**Rejected by reasoning.** A reduction in each step would make rank 0 wait for every other rank's host. Calling rank 0's own handler could run it twice.
+An independent test of that fix, by a model, found three faults.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A regression: with a handler on rank 0 only and a signal to all ranks, `SystemExit` preceded the program's checkpoint. | Rank 0 took up the others' flag. | It takes up none after its own SIGTERM. The other ranks leave after 10 s, as in 0.4.0. |
+| Under FSDP2 with steps of 8 s, the steps were dropped. | Rank 0 read the flag just before it was set, and the next boundary followed the other rank's timeout. | The reduction that each FSDP2 boundary has for Ctrl-C carries the flag too. |
+| After a handled signal and a `break` on all ranks, the steps went to `unsubmitted.safetensors`. | The flag was set only on leaving, possibly after rank 0 had read it. | It is set at the first boundary after the signal. A signal between the last boundary and the `break` still has that race. |
+
+**Rejected by reasoning.** Under DDP, a reduction in each step would make rank 0 wait for every other rank's host. Calling rank 0's own handler could run it twice.
 
 **Not run.** With NCCL, a rank's exit may block rank 0 instead of raising there. The steps after a handled signal are then still lost.
 

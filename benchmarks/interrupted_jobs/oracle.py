@@ -18,6 +18,9 @@ SITE_COUNT, JOB_STEP_COUNT, ROUND_STEP_COUNT = 12, 48, 8
 BLOCKS = ("local", "common", "rare", "held")
 TOLERANCE = 1e-5
 EXPECTED_ERRORS = re.compile("ZeroDivisionError|SIGTERMException|gloo")  # gloo: a rank has exited
+# This error quotes Gloo's, which is a timeout if the other rank's process has not ended.
+PEER_EXIT_ERROR = "another rank has left the loop"
+CLOSED_CONNECTION = re.compile("gloo.*Connection (?:closed|reset) by peer")
 # The header of an ignored KeyboardInterrupt whose traceback has no frame of blockfed. Python prints
 # an empty source line for a function that had not yet started.
 IGNORED_INTERRUPT = re.compile(
@@ -62,6 +65,13 @@ class JobHistory:
         return {step for step in self.finished_steps if step < submitted_count}
 
 
+def is_expected_error(job, rank, line):
+    if PEER_EXIT_ERROR not in line:
+        return bool(EXPECTED_ERRORS.search(line))
+    is_waiting = job.has_lost_shard and rank not in job.ending_ranks
+    return is_waiting and bool(CLOSED_CONNECTION.search(line))
+
+
 def check_process(job):
     if codes := set(job.exit_codes.values()) - {0, 1, 3, 143, -2, -15}:
         yield "hang or crash", f"{job}: {codes=}"
@@ -70,7 +80,7 @@ def check_process(job):
         if job.ending == "SIGINT" and job.repeat_delays:  # the second may reach any exit handler
             output = IGNORED_INTERRUPT.sub("", output, count=1)
         for line in re.findall(r"^(?:\[rank.\]: )?[\w.]*(?:Error|Exception)\b.*", output, re.M):
-            if not EXPECTED_ERRORS.search(line):
+            if not is_expected_error(job, int(rank), line):
                 yield "unexpected error", f"{job}: {line[:250]}"
 
 

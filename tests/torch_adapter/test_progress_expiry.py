@@ -116,8 +116,8 @@ def read_record(site_directory):
     [
         (skip_round, 0),
         (train_round, 0.5),
-        (train_against_held_element, 0.5),
-        (train_and_reset_held_element, 0.5),
+        (train_against_held_element, 0),
+        (train_and_reset_held_element, 0),
         (train_by_hand, 0.5),
     ],
 )
@@ -130,14 +130,18 @@ def test_held_progress_expires_after_sigterm(
     assert run_job(site_directory).rare[:2].tolist() == [0, expected_value]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the values of a reset")
-def test_step_to_the_base_value_is_carried_after_sigterm(
-    federation, site_directory, run_terminated_round
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the round has undone held progress")
+@pytest.mark.parametrize(
+    ("train", "expected_value"),
+    [(train_against_held_element, -0.5), (train_and_reset_held_element, 0)],
+)
+def test_only_a_step_to_the_base_value_is_carried_after_sigterm(
+    federation, site_directory, run_terminated_round, train, expected_value
 ):
-    run_terminated_round(train_against_held_element)
+    run_terminated_round(train)
     expire_progress(federation)
 
-    assert run_job(site_directory).rare[:2].tolist() == [-0.5, 0.5]
+    assert run_job(site_directory).rare[:2].tolist() == [expected_value, 0.5]
 
 
 def test_repeated_submit_counts_the_newest_examples_once(federation, site_directory, monkeypatch):

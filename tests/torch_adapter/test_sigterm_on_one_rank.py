@@ -6,9 +6,11 @@ import time
 
 import pytest
 import torch
+from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.torch import join_federation
+from blockfed.torch.parallel import ranks
 from blockfed.torch.termination import EXIT_STATUS
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_private_saves import enter_loop
@@ -59,6 +61,75 @@ def test_all_ranks_exit_at_one_boundary(federation, tmp_path, loop_name, is_shar
     with contextlib.closing(loop):
         next(loop).resume_progress()
         assert model.common[0] == model.local[0] == step_count
+
+
+def terminate_between_polls(rank, site_directory, loop_name):
+    """With long steps, the boundary after the next poll would follow the second rank's timeout."""
+    ranks.TERMINATION_POLL_SECONDS, model = 3600, build_sharded_model()
+    with (
+        contextlib.suppress(SystemExit),
+        enter_loop(loop_name, model, site_directory) as finish_step,
+    ):
+        for index in range(2):
+            train_step(model, 0)
+            if (rank, index) == (1, 1):
+                signal.raise_signal(signal.SIGTERM)
+            finish_step()
+        raise AssertionError("finish_step did not raise SystemExit")
+
+
+@pytest.mark.parametrize("loop_name", ["continuous", "rounds"])
+def test_sharded_ranks_exit_at_the_next_boundary(federation, tmp_path, loop_name):
+    arguments = terminate_between_polls, tmp_path, federation.enroll_site(), loop_name
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+
+def handle_sigterm_on_first_rank(rank, site_directory, is_sharded):
+    ranks.TERMINATION_POLL_SECONDS, step_count = 0, 0
+    model = build_sharded_model() if is_sharded else DistributedDataParallel(StepModel())
+    if rank == 0:
+        signal.signal(signal.SIGTERM, lambda *_: None)
+    with (
+        contextlib.suppress(SystemExit),
+        enter_loop("continuous", model, site_directory) as finish_step,
+    ):
+        signal.raise_signal(signal.SIGTERM)
+        for _ in range(3):
+            train_step(model, 0)
+            finish_step()
+            step_count += 1
+    assert step_count == 3
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_handler_of_the_first_rank_decides_when_the_loop_ends(federation, tmp_path, is_sharded):
+    arguments = handle_sigterm_on_first_rank, tmp_path, federation.enroll_site(), is_sharded
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+
+def handle_sigterm_on_second_rank(rank, site_directory):
+    model = DistributedDataParallel(StepModel())
+    signal.signal(signal.SIGTERM, lambda *_: None)
+    with enter_loop("rounds", model, site_directory) as finish_step:
+        train_step(model, 0)
+        if rank == 1:
+            signal.raise_signal(signal.SIGTERM)
+        finish_step()
+        distributed.barrier()  # the program reduces its flag
+        if rank == 1:
+            distributed.barrier()  # the first rank has left
+    if rank == 0:
+        distributed.barrier()
+
+
+def test_handled_sigterm_resumes_the_round_if_its_rank_leaves_last(federation, tmp_path):
+    arguments = handle_sigterm_on_second_rank, tmp_path, (directory := federation.enroll_site())
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
+
+    loop = join_federation(model := StepModel(), directory, timeout=TIMEOUT)
+    with contextlib.closing(loop):
+        next(loop).resume_progress()
+        assert model.common[0] == 1
 
 
 @pytest.mark.usefixtures("master_port")

@@ -22,6 +22,7 @@ from blockfed.storage.files import TEMPORARY_SUFFIX, stage_file
 from blockfed.torch.optim.schedule_free import enter_modes, list_switches
 from blockfed.torch.optim.weight_copies import copy_tensors
 from blockfed.torch.parallel.host_copy import get_trained_tensor
+from blockfed.torch.parallel.ranks import find_process_group
 from blockfed.torch.tensors.arrays import compute_checksum
 
 INITIAL_DIGEST_KEY = "blockfed.initial_digest"  # of the parameters that the first job started from
@@ -273,6 +274,8 @@ class PrivateStore:
                 "module's values, or omit that training if the file exists"
             )
         has_buffer_change = not all(_is_equal(*pair) for pair in pairs.values())
+        if not trained and self._model is not None and find_process_group(self._model):
+            has_buffer_change = False  # a checkpoint may have any rank's own statistics
         digest = _compute_digest(_compute_checksums(tensors))
         path = self.path.with_stem(f"{self.path.stem}.conflict-{digest}")
         if not (changed_names or has_buffer_change) or path.exists():

@@ -15,7 +15,7 @@ from blockfed.torch.loops.progress import NewestCounts, NewestSteps, SavedProgre
 from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.module.binding import select_tensors
 
-MAX_UNDONE_SHARE = 0.1  # of a tensor's held progress, above which its start is clamped
+MAX_UNDONE_SHARE = 0.1  # of a tensor's held progress
 
 
 def find_newest_steps(
@@ -48,7 +48,9 @@ def find_newest_steps(
     examples = {}
     for block in selection.example_counts.keys() - selection.buffer_only_blocks:
         tensors = select_tensors(binding, [block], TensorKind.PARAMETER)
-        starts |= {k: _find_start(progress.read_base(k), values[k], x) for k, x in tensors.items()}
+        if any(_is_undone(progress.read_base(k), values[k], x) for k, x in tensors.items()):
+            continue
+        starts |= {name: values[name] for name in tensors}
         held = (progress.record.trained_examples | progress.record.kept_examples)[block]
         added = earlier_counts.examples.get(block, {})
         totals = progress.limiter.examples.get_block_counts(block)
@@ -57,13 +59,8 @@ def find_newest_steps(
     return NewestSteps(NewestCounts(examples=examples, step_count=step_count), starts)
 
 
-def _find_start(base: Tensor, start: Tensor, live: Tensor) -> Tensor:
-    """Return values whose difference from `live` subtracts no substantial held progress.
-
-    If a reset or plain steps have undone a part of it, that part expires element by element.
-    """
-    base, live = base.to(start.dtype), live.detach().to(start.device, start.dtype)
-    held, change = start.float() - base.float(), live.float() - start.float()
-    if (change * held).sum() >= -MAX_UNDONE_SHARE * held.square().sum():
-        return start
-    return live.clamp(base.minimum(start), base.maximum(start))
+def _is_undone(base: Tensor, start: Tensor, live: Tensor) -> bool:
+    """After a reset or an adapter's merge, the difference would subtract expired progress."""
+    held = start.float() - base.to(start.dtype).float()
+    change = live.detach().cpu().float() - start.to(live.dtype).float()
+    return not (change * held).sum() >= -MAX_UNDONE_SHARE * held.square().sum()

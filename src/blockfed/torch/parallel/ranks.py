@@ -67,6 +67,7 @@ class RankGroup:
         self._selector: BlockSelector | None = None  # on the owner
         self._recorder: RankRecorder | None = None
         self._next_poll_at = 0.0  # of `share_termination`
+        self._sent_flag: str | None = None  # likewise
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
         if self.host_copy:
@@ -156,28 +157,35 @@ class RankGroup:
             raise
 
     def share_interrupt(self) -> None:
-        """Call it at each boundary. With shards, any rank's Ctrl-C then raises on all of them."""
+        """Call it at each boundary. With shards, any rank's unhandled signal then ends them all."""
         if self.host_copy and self._group:
-            count = torch.tensor([int(termination.has_default_interrupt)], device="cpu")
+            flags = termination.has_default_interrupt, termination.is_exit_due
+            counts = torch.tensor(flags, dtype=torch.int64, device="cpu")
             with record_failure(self._control_group):
-                distributed.all_reduce(count, group=self._control_group)
-            termination.share_interrupt(bool(count))
+                distributed.all_reduce(counts, group=self._control_group)
+            interrupt_count, exit_count = counts.tolist()
+            termination.share_interrupt(bool(interrupt_count))
+            if exit_count and self.is_owner and not termination.is_requested:
+                termination.record_remote_request(is_exit_due=True)
 
     def share_termination(self, is_leaving: bool = False) -> None:
         """Pass another rank's SIGTERM to the owner. It uses no collective.
 
         At a boundary, the owner takes up only an unhandled one, and then ends every rank. With
-        `is_leaving` it takes up any, because its own error may be that rank's exit.
+        `is_leaving` it takes up any, because its own error may be that rank's exit. An owner
+        that has received SIGTERM itself takes up none, so that its handler decides.
         """
         if not (self._group and self._recorder):
             return
         if not self.is_owner:
-            if termination.is_exit_due or (is_leaving and termination.is_requested):
-                self._store.set_flag("exit" if termination.is_exit_due else "sigterm")
+            flag = "exit" if termination.is_exit_due else "sigterm"
+            if termination.is_requested and flag != self._sent_flag:
+                self._store.set_flag(flag)
+                self._sent_flag = flag
         elif is_leaving:
             if not termination.is_requested and any(map(self._store.has_flag, ("exit", "sigterm"))):
                 termination.record_remote_request(is_exit_due=False)
-        elif not termination.is_exit_due and time.monotonic() >= self._next_poll_at:
+        elif not termination.is_requested and time.monotonic() >= self._next_poll_at:
             self._next_poll_at = time.monotonic() + TERMINATION_POLL_SECONDS
             if self._store.has_flag("exit"):
                 termination.record_remote_request(is_exit_due=True)
