@@ -39,7 +39,7 @@ A further independent test, by a model, raised for such data in a reentrant chec
 the layers of the inner one. The hook now also runs after an exception, which replaces the comparison of backward passes. Following the reentrant node's arguments fixed only half of the cases, and was removed.
 
 **What remains.** One row that is not blank may be a real example, so it is declared if one step read it or the count is 1. An input that varies
-beside the placeholder is data if a layer reads it. [A trace](bug-placeholder-through-operations.md) has since closed the cases of noise.
+beside the placeholder is data if a layer reads it. So is the noise of functional or frozen dropout; [a trace](bug-placeholder-through-operations.md) that closed those cases was removed.
 
 **Cost.** Only the first step of a round, or two with batches of one row; no difference showed in later ones. For a tiny ViT on one thread of a busy CPU, three
 alternating runs gave 16-23 ms before and 16-21 ms after for that step with 8 rows, and 14-21 ms and 18-27 ms with one row. A round of placeholders reads each

@@ -1,45 +1,60 @@
-# An operation between two layers made a placeholder look like data
+# An operation between two layers makes a placeholder look like data
 
-**Found by** a model, which ran nine models of timm and Transformers against the README's open cases. An independent test, by a model, found the last three rows too.
+**Found by** a model, which ran nine models of timm and Transformers against the README's open cases. An independent test, by a model, found the last three layouts too. All are in 0.4.0.
 
-**Symptom.** After a round of blank images or empty reports, in eager code, the encoder was committed in far more programs than the README named:
+**Symptom.** After a round of blank images or empty reports, in eager code, the encoder is committed:
 
-| Program | Models with a wrong declaration, before and after |
+| Program | State |
 |---|---|
-| Functional dropout or a constant scale between the encoder and its projection | 9, 0 |
-| The encoder gets the whole batch as a dictionary | 9, 1 |
-| A frozen encoder with dropout, before a trained projection (batches of 4) | 5, 0 |
-| `forward_features` of a transformer with a class token; private norms between shared layers; a decoder's cache as an argument | Each, none |
+| Functional dropout or a constant scale between two layers; the whole batch as the argument; a frozen encoder with dropout | Open |
+| `forward_features` of a transformer with a class token, or its head in another block | Open |
+| A decoder's cache as an argument; LoRA in a block beside its base's | Open |
+| Private norms between shared layers | Fixed, unless the norms' block also reads data |
 
-**Cause.** An activation was constant only if its autograd graph led to recorded calls alone. The graph does not tell a random mask or a scalar from data, and a frozen layer has none.
+**Cause.** An activation is constant only if its autograd graph leads to recorded calls alone. The graph does not distinguish a random mask or a scalar from data, and a frozen layer has none.
+The parameters of any other block in that graph also counted as data.
 
-**Fix.** One rule: a tensor that was computed only from constants, the model's tensors and random numbers is a constant. `constant_flow.py` follows it in a `TorchFunctionMode`, from a layer that reads
-a constant to the next optimizer step. Any other tensor or float operand is compared by value between rows and calls, as a layer's input is. What the trace does not see has no mark, so the earlier rules decide.
-A replay of a compiled module uses the same record; it had shown the placeholder of a BERT with dropout, but nothing read that. Hooks now read tensor subclasses as plain tensors: a slice of one row of MONAI's raised.
+**Fix of the private norms.** A block is no source of data if each of its calls was of a layer that read only observed activations. The graph then shows those activations' own sources.
+Under FSDP2 with sharded layers, the graph has gathered parameters, which belonged to no block and so counted as data; each now has its layer's block.
+Hooks also read tensor subclasses as plain tensors, because a slice of one row of MONAI's raised. A dtype whose values cannot be compared, such as `complex32`, counts as data instead of raising.
 
-| What failed | Why |
+## A trace was built and removed
+
+`alternatives/constant_flow.patch` followed a constant in a `TorchFunctionMode`, from the layer that read it to the next optimizer step: a tensor that was computed only from constants, the model's tensors
+and random numbers was a constant. It closed every row above, and 25 further architectures had bitwise equal losses. An independent test, by a model, then found these regressions in right programs:
+
+| Program | Effect | Cause |
+|---|---|---|
+| A compiled Dice loss with a graph break in a loop | **Another loss:** 0.199 for 0.801 | PyTorch 2.13 compiles the mode's handler without a guard on the method, so one operation reuses another's graph |
+| A frozen `nn.TransformerEncoder` with a padding mask | **Another loss:** 0.602 for 0.684 | Any mode disables the fast path, which returns zeros for padding |
+| Data written into `torch.zeros` by integer indexes, NumPy or `.data`, or into a buffer | **The trained block was omitted** | The trace did not see the write as data |
+| FSDP2 with sharded inner layers | `RuntimeError` | A NumPy view of an operand made its storage unresizable. The hooks now hash a copy. |
+| Learned queries from a table | `AmbiguousTrainingError` | They looked like an empty text |
+| `Tensor.unflatten` with `fullgraph=True` | `Unsupported` | The compiler cannot trace it under a mode |
+| Zeros with the count 0 | A step took 66 ms for 26 ms | Every step was traced |
+
+Narrower traces were rejected by reasoning, and not built:
+
+| Restriction | Why it is insufficient |
 |---|---|
-| Starting the trace inside `with torch.device(...)` | That block's exit pops the top mode, which was the trace. It now starts only on an empty stack, or above the default device. |
-| Comparing operands between ranks | LayerDrop shifts their order. Only the calls' arguments are compared. |
-| Tracing beside compiled submodules | Each compiled twice. Such a model is not traced. A compiled function in it can still compile twice. |
-| No trace from a first row | An empty report in batches of one row was declared. |
-| Replaying the call with other rows (by reasoning) | A replay on one rank hangs under FSDP2, and repeats the module's side effects in right programs. |
+| Only inside the call that read a constant | That call may contain the compiled function or the frozen transformer. Dropout between two calls would not be traced. |
+| Not for a count of 0, nor after data | A round's first batch of one row is still traced, and so is a round without a rare modality. |
+| Not in compiled or frozen code | A compiled function reports no call to the hooks. Any library may branch on `has_torch_function`. |
+| Raise instead of omitting | An unseen write then fails a right program, and so does each round without a rare modality. |
 
-**No rule exists** for the remaining cases, because each has a right program with the same operations and values:
+Replaying the call with other rows would hang under FSDP2, and repeat the module's side effects. A `TorchDispatchMode` was not tried.
+
+**No rule exists** for these cases, because each has a right program with the same calls and values:
 
 | Placeholder | The right program |
 |---|---|
 | Beside varying positions | An encoder of diagnosis codes, whose optional side input is absent |
 | Beside a varying mask, also one that NumPy or a loader draws, as in wav2vec 2.0 | A graph without node features, whose edges are that mask |
 | One patterned row that one step reads | A round with one real example |
+| Beside a class token that is used outside any call | Learned queries beside an absent side input, which pool real features after the last layer |
 
 Remembering that a layer read data in an earlier round would refuse the first of those programs, and misses a job's first round. It was not built.
-Stochastic depth outside any module's call is such a mask too: there, random numbers may be a program's synthetic data.
 
-**Right programs.** 50 encoders of the earlier tests, and 37 in six modes, gave no new error or omission. Of 25 further architectures (Transformers, timm, torchvision, MONAI) that got the whole batch, all were declared
-with data, and had bitwise equal losses under the trace. All were left out with placeholders, except for Mixtral with empty reports.
+**Cost.** Until a block has read data, one walk of the graph for each of its layers' calls, as far as the previous recorded call. With private norms, a round of placeholders now keeps its hooks, like any other.
 
-**Cost.** None for a step whose layers read varying rows. For a tiny ViT on one thread of a loaded CPU, the medians of 7 rounds in one run each: a round's first step with one row took 16 ms before and 25 ms after,
-and each step of a round of placeholders 15 and 22 ms. During a trace, PyTorch's fused attention for inference is off. It has not run on a GPU.
-
-**Tests.** `tests/torch_adapter/test_constant_flow.py`, and the program with dropout in `test_rank_equivalence.py`.
+**Tests.** `tests/torch_adapter/test_placeholder_layouts.py`, and the program with dropout in `test_rank_equivalence.py`. The open cases are in `tests/known_issues/test_placeholder_operations.py`.

@@ -11,6 +11,7 @@ from torch import nn
 from blockfed import Client
 from blockfed.testing import LocalCluster
 from blockfed.torch import AmbiguousTrainingError, join_continuously, write_initial_model
+from blockfed.torch.loops.progress import PROGRESS_FILE_NAME
 from tests.support import wait_until
 from tests.torch_adapter.step_model import TIMEOUT
 
@@ -161,6 +162,9 @@ def test_ambiguous_blocks_beside_a_pending_update_are_saved(cluster, is_merged):
             number = cluster.close_round(TIMEOUT)
             wait_until(lambda: site.finish_step() or site.base_version == number, TIMEOUT)
     if not is_merged:
+        progress = load_file(directory / PROGRESS_FILE_NAME)
+        saved_biases = [value for key, value in progress.items() if key.endswith("report.bias")]
+        assert any(torch.equal(value, expected["report.bias"]) for value in saved_biases)
         cluster.close_round(TIMEOUT)
         with join_continuously(model, directory, COUNTS, timeout=TIMEOUT):
             pass  # it sends the steps that the first job has carried

@@ -42,12 +42,12 @@ OPTIMIZERS = {
 class Model(nn.Module):
     def __init__(self, dropout=0.0):
         super().__init__()
-        self.dropout = dropout
+        self.dropout = nn.Dropout(dropout)
         self.report, self.projection = nn.Linear(8, 8), nn.Linear(8, 8)
         self.slide = nn.Sequential(nn.Linear(8, 8), nn.Tanh(), nn.Linear(8, 8))
 
     def forward(self, reports, slides, mask):
-        features = nn.functional.dropout(self.slide(slides), self.dropout)
+        features = self.dropout(self.slide(slides))
         return self.report(reports) + self.projection(features) * mask
 
 
@@ -104,7 +104,7 @@ def run_program(program, strategy, rank, site_directory, operator):
     elif strategy == "fsdp2":
         mesh = distributed.init_device_mesh("cpu", (2,))
         if input_names is DROPOUT_INPUTS:
-            for layer in model.children():
+            for layer in (model.report, model.projection, model.slide):
                 fully_shard(layer, mesh=mesh)
         fully_shard(model, mesh=mesh)
     if strategy == "zero":

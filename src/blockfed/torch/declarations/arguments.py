@@ -6,7 +6,16 @@ from typing import Any
 import torch
 from torch import Tensor
 
+from blockfed.torch.tensors.arrays import FLOAT8_DTYPES
+
 MAX_CHANNEL_COUNT = 4  # of a blank image, which has one value in each
+# PyTorch or NumPy cannot compare the values of other dtypes, such as `complex32` and packed ones.
+READABLE_DTYPES = {
+    *(torch.bool, torch.int8, torch.int16, torch.int32, torch.int64),
+    *(torch.uint8, torch.uint16, torch.uint32, torch.uint64),
+    *(torch.float16, torch.bfloat16, torch.float32, torch.float64, *FLOAT8_DTYPES),
+    *(torch.complex64, torch.complex128),
+}
 
 
 def is_data(value: Any) -> bool:
@@ -44,6 +53,7 @@ def is_readable(value: Any) -> bool:
         isinstance(value, Tensor)
         and not (torch._C._are_functorch_transforms_active() or torch.jit.is_tracing())  # type: ignore[attr-defined,no-untyped-call]
         and type(value).__torch_dispatch__ is Tensor.__torch_dispatch__
+        and value.dtype in READABLE_DTYPES
         and value.layout == torch.strided
         and not (value.is_nested or value.is_meta or value.is_quantized)
     )

@@ -115,7 +115,6 @@ class BlockSelector:
         `read_reference` returns the values that a tensor would have without the site's training.
         Any change declares one of `explicit_blocks`.
         """
-        self._input_log.layer_inputs.flow.stop_tracing()  # no step followed the last pass
         log = logger.log if self.has_logging else lambda *_: None
         evidence = RoundEvidence(
             binding, read_reference, self._gradient_log, self._input_log, self._decaying_blocks

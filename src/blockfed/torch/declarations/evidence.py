@@ -111,8 +111,7 @@ class RoundEvidence:
             ):
                 continue  # the module selected the input, and may have had data in another batch
             if log.layer_inputs.has_only_fixed_inputs(blocks, example_count) and all(
-                evidence._is_recorded(name, log.layer_inputs.flow.parameter_ids)
-                for name in blocks & shared_blocks
+                map(evidence._is_recorded, blocks & shared_blocks)
             ):
                 return f"no layer of the modality {modality!r} read an input that varied"
         return None
@@ -275,10 +274,10 @@ class RoundEvidence:
                 return modality
         return None
 
-    def _is_recorded(self, block: str, traced_ids: Collection[int] = ()) -> bool:
-        """Return whether each trained parameter of `block` is traced, or in a recorded module."""
+    def _is_recorded(self, block: str) -> bool:
+        """Return whether each trained parameter of `block` is in a module with recorded calls."""
         modules = self._input_log.blocks[block].modules.values()
-        ids = {id(x) for module in modules for x in module.parameters()}.union(traced_ids)
+        ids = {id(parameter) for module in modules for parameter in module.parameters()}
         names, tensors = self.classifier.list_parameters(block), self._binding.tensors
         other_names = (name for name in names if id(tensors[name]) not in ids)
         return self._input_log.is_complete(block) and not self.classifier.has_trained(other_names)

@@ -33,7 +33,6 @@ from blockfed.torch.declarations.arguments import (
     is_uniform,
 )
 from blockfed.torch.declarations.calls import observe_calls, replay_call
-from blockfed.torch.declarations.constant_flow import is_backward_pass
 from blockfed.torch.declarations.data_flow import DataFlow
 from blockfed.torch.declarations.gradients import is_nonzero
 from blockfed.torch.declarations.layer_inputs import LayerInputs, LayerSummary, is_layer
@@ -43,12 +42,12 @@ from blockfed.torch.optim.steps import (
     is_capturing_graph,
     is_continued_step,
     list_parameters,
-    observe_step_starts,
     observe_steps,
 )
 from blockfed.torch.tensors.arrays import convert_to_array
 
 MAX_REPLAYED_CALLS = 8  # each keeps a batch in memory
+NO_BACKWARD_PASS = -1
 # The fields of `BlockCalls` that are true for a job if they are for any of its ranks.
 MERGED_FLAGS = (
     "has_data",
@@ -153,7 +152,6 @@ class InputLog:
         self._stepped_ids: set[int] | None = None  # optimizers, since the last recorded call
         self._has_unrecorded_step = self._has_seen_capture = False
         self._has_foreign_call = self._has_foreign_step = False  # of a module outside the model
-        observe_step_starts(self)
         observe_steps(self)
 
     def is_complete(self, block: str) -> bool:
@@ -197,11 +195,7 @@ class InputLog:
         self._paths = {_get_key(module): path for path, module in model.named_modules()}
         self._index_modules(model, owners)
         self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
-        self.layer_inputs.flow.stop_tracing()
         self.layer_inputs, self._reported_layers = LayerInputs(self.data_flow.owners), None
-        self.layer_inputs.flow.is_enabled = not self.has_compiled_calls and not any(
-            x._compiled_call_impl or COMPILED_COMPONENT in x._modules for x in model.modules()
-        )
         self._has_foreign_call = self._has_foreign_step = False
         self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
         self._data_calls = set()
@@ -223,7 +217,7 @@ class InputLog:
         round_state = vars(self).copy()
         try:
             self.start_round(binding)
-            self._step_count, self.layer_inputs.flow.is_enabled = 1, True
+            self._step_count = 1
             for signature, (key, args, kwargs) in calls.items():
                 # A loader may have reused a batch's memory.
                 self._has_unrecorded_step |= (
@@ -232,12 +226,10 @@ class InputLog:
                 self._replay_call(key, args, kwargs)
             return copy.copy(self)
         finally:
-            self.layer_inputs.flow.stop_tracing()
             vars(self).update(round_state, _remove_hooks=self._remove_hooks)
 
     def record_graph(self, graph: fx.Graph) -> None:
         self.has_compiled_calls = True
-        self.layer_inputs.flow.is_enabled = False  # each change of the modes would compile again
         self.data_flow.record_graph(graph)
 
     def summarize_calls(self) -> CallSummary:
@@ -274,17 +266,12 @@ class InputLog:
                     entry_calls.input_kinds.add(InputKind.DATA)
 
     def close(self) -> None:
-        self.layer_inputs.flow.stop_tracing()
         if self._remove_hooks:
             self._remove_hooks()
             self._remove_hooks = None
 
-    def record_step_start(self, optimizer: Optimizer) -> None:
-        self.layer_inputs.flow.stop_tracing()
-
     def record_step(self, optimizer: Optimizer) -> None:
         """Any optimizer counts, because one with master weights has no parameter of the model."""
-        self.layer_inputs.flow.stop_tracing()  # a closure's pass follows `record_step_start`
         is_observed = threading.get_ident() == self._thread_id and self._remove_hooks
         if is_observed and not is_continued_step(optimizer):
             self._step_count += 1
@@ -309,13 +296,12 @@ class InputLog:
             return
         if calls.active_module is None:
             calls.active_module = module
-            self.layer_inputs.start_outermost_call(calls.name, self._paths[_get_key(module)])
+            self.layer_inputs.start_outermost_call()
 
     def abort_call(self, module: nn.Module) -> None:
         """A checkpoint's recomputation ends with an exception, and a nested one may follow."""
         if (calls := self._module_calls.get(_get_key(module))) and calls.active_module is module:
             calls.active_module = None
-            self.layer_inputs.flow.set_call_state(False)
 
     def finish_call(self, module: nn.Module, args: Any, kwargs: Any, output: Any) -> None:
         calls = self._module_calls.get(key := _get_key(module))
@@ -344,7 +330,7 @@ class InputLog:
         log, path = self.layer_inputs, self._paths[_get_key(module)]
         if (
             calls.active_module is not None
-            and is_backward_pass()
+            and torch._C._current_graph_task_id() != NO_BACKWARD_PASS
             and log.is_in_constant_call(calls.name, self._paths[_get_key(calls.active_module)])
         ):
             return  # a checkpoint's recomputation, whose inputs may have passed through dropout

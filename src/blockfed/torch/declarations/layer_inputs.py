@@ -15,15 +15,9 @@ import xxhash
 from torch import Tensor, nn
 from torch.nn.modules.dropout import _DropoutNd
 from torch.nn.utils.parametrize import is_parametrized
+from torch.utils.weak import WeakIdKeyDictionary
 
-from blockfed.torch.declarations.arguments import (
-    collapse_axes,
-    get_base,
-    is_blank,
-    is_readable,
-    is_uniform,
-)
-from blockfed.torch.declarations.constant_flow import ConstantFlow, is_backward_pass
+from blockfed.torch.declarations.arguments import collapse_axes, is_blank, is_readable, is_uniform
 from blockfed.torch.declarations.observed_graph import (
     find_origins,
     has_origin,
@@ -60,6 +54,7 @@ class LayerSummary(NamedTuple):
     constants: dict[str, dict[str, Reading]]  # by block, like the next
     sources: dict[str, set[str | None]]
     digests: dict[ArgumentKey, object]
+    is_intermediate: dict[str, bool]
 
 
 class LayerInputs:
@@ -67,20 +62,21 @@ class LayerInputs:
 
     def __init__(self, owners: Mapping[int, str | None]) -> None:
         self._owners = owners
+        # FSDP2 replaces a layer's parameters by gathered ones during its call.
+        self._gathered_owners = WeakIdKeyDictionary()
         self.varied_blocks: set[str] = set()  # that read data, and so need no further record
         # By block and path: the strongest reading of each module that had only constant arguments.
         self._constants: dict[str, dict[str, Reading]] = defaultdict(dict)
         # The other blocks that computed a block's activations. None is a parameter of no block.
         self._sources: dict[str, set[str | None]] = defaultdict(set)
+        # By called block: whether each call was of a layer that read only observed activations.
+        self._is_intermediate: dict[str, bool] = {}
         self._first_values: dict[ArgumentKey, tuple[object, int]] = {}  # a digest, and its step
         self._varied_keys: set[ArgumentKey] = set()
-        self._traced_paths: set[str] = set()
+        self._traced_paths: set[tuple[str, int]] = set()  # with the count of `varied_blocks`
         self._call_readings = Reading(0)  # of the layers in the current outermost call
-        self._has_noise = self._has_noise_in_call = self._has_traced_table = False
+        self._has_noise = self._has_noise_in_call = False
         self.step_count = 0
-        self.flow = ConstantFlow(owners, self._read_operand)
-        self._operand_key: ArgumentKey = "", "", 0  # of the last operand that `flow` has read
-        self._table_indexes: list[Tensor] = []  # the constant ones of the current outermost call
 
     @property
     def is_settled(self) -> bool:
@@ -94,12 +90,11 @@ class LayerInputs:
         row is a real example if only one step read it, or if `example_count` is 1.
         """
         max_reading = Reading.REPEATED_ROW if example_count > 1 else Reading.FIXED
-        has_row = any(Reading.FIRST_ROW in x.values() for x in self._constants.values())
-        max_reading = max_reading if self.varied_blocks or has_row else Reading.ZERO
+        max_reading = max_reading if self.varied_blocks else Reading.ZERO
         return (
             any(map(self._has_only_constants, blocks))
             and self.varied_blocks.isdisjoint(blocks)
-            and all(self._sources[block].issubset(blocks) for block in blocks)
+            and all(self._find_input_sources(block).issubset(blocks) for block in blocks)
             and all(x <= max_reading for block in blocks for x in self._constants[block].values())
         )
 
@@ -113,12 +108,8 @@ class LayerInputs:
         parents = (x.removesuffix(CALL_SUFFIX) for x in self._constants[block] if CALL_SUFFIX in x)
         return any(path.startswith(f"{parent}.") for parent in parents)
 
-    def start_outermost_call(self, block: str, path: str) -> None:
+    def start_outermost_call(self) -> None:
         self._call_readings, self._has_noise_in_call = Reading(0), False
-        self._operand_key, self._table_indexes = (block, f"{path} operands", 0), []
-        if self.flow.is_active and self.is_settled and not self._has_traced_table:
-            self.flow.stop_tracing()
-        self.flow.set_call_state(block not in self.varied_blocks and not is_backward_pass())
 
     def record_dropout(self, module: nn.Module, output: Any) -> None:
         if isinstance(module, _DropoutNd) and module.training and module.p:
@@ -129,18 +120,13 @@ class LayerInputs:
     def record_layer(
         self, block: str, path: str, layer: nn.Module, inputs: Sequence[Any], outputs: list[Any]
     ) -> None:
+        for parameter in layer.parameters():
+            if id(parameter) not in self._owners:
+                self._gathered_owners[parameter] = block
         if Reading.VARIED not in self._call_readings:
             if isinstance(layer, nn.RNNBase):  # its integers are a packed batch's sizes and order
                 inputs = [x for x in inputs if not torch.is_tensor(x) or x.is_floating_point()]
-            readings = self._read_arguments(block, path, layer, inputs)
-            if readings & CONSTANT:
-                self.flow.start_tracing(outputs, readings)
-            elif Reading.VARIED in readings and self.flow.get_mark(inputs) is None:
-                self.flow.remove_marks(outputs)
-            if readings & CONSTANT and isinstance(layer, nn.Embedding):
-                self._table_indexes += map(get_base, filter(is_readable, inputs))
-            else:
-                self._add_call_readings(readings)
+            self._add_call_readings(self._read_arguments(block, path, layer, inputs))
             mark_observed(outputs, list_nodes(x for x in inputs if has_origin(x)))
 
     def record_outermost_call(
@@ -148,18 +134,13 @@ class LayerInputs:
     ) -> None:
         """A layer's input can differ between examples only if an argument of this call does."""
         arguments = self._read_arguments(block, path + CALL_SUFFIX, module, inputs)
-        self.flow.set_call_state(False)
-        self._operand_key = (block, f"{path} later operands", 0)
-        if arguments & CONSTANT:
-            self.flow.start_tracing(outputs, arguments)
-        is_constant = self._record_traced_constant(block, path, module, inputs, outputs)
         has_varied_output = any(is_readable(x) and _has_varied_rows(x) for x in outputs)
         if has_varied_output:
             self._add_call_readings(Reading.VARIED_ACTIVATION)
         # Data may enter without a layer, as a graph's edges do. Beside zeros, it may be a length.
         signs = self._call_readings & (Reading.VARIED_ACTIVATION | Reading.ZERO)
         has_constant_arguments = bool(inputs) and arguments in CONSTANT
-        if not is_constant and (
+        if (
             (Reading.VARIED in self._call_readings and not has_constant_arguments)
             or (Reading.VARIED in arguments and signs == Reading.VARIED_ACTIVATION)
             or (Reading.VARIED_ACTIVATION in arguments and not self._has_noise)
@@ -168,12 +149,18 @@ class LayerInputs:
         ):
             self.varied_blocks.add(block)
             return
+        if self._is_intermediate.get(block, True):
+            has_only_activations = bool(inputs) and all(map(has_origin, inputs))
+            self._is_intermediate[block] = (
+                is_layer(module) and has_only_activations and not has_unobserved_input(inputs)
+            )
         mark_observed(outputs, [])
         self._has_noise |= has_varied_output
-        if arguments & ACTIVATION and not (is_constant or path in self._traced_paths):
-            self._traced_paths.add(path)
+        trace_key = path, len(self.varied_blocks)
+        if arguments & ACTIVATION and trace_key not in self._traced_paths:
+            self._traced_paths.add(trace_key)
             parameters = filter(torch.is_tensor, chain(*map(find_origins, inputs)))
-            self._sources[block] |= {self._owners.get(id(x)) for x in parameters} - {block}
+            self._sources[block] |= set(map(self._get_owner, parameters)) - {block}
 
     def summarize(self) -> LayerSummary:
         return LayerSummary(
@@ -181,6 +168,7 @@ class LayerInputs:
             {block: dict(readings) for block, readings in self._constants.items() if readings},
             {block: set(sources) for block, sources in self._sources.items() if sources},
             {key: x for key, (x, _) in self._first_values.items() if key not in self._varied_keys},
+            dict(self._is_intermediate),
         )
 
     def merge_summary(self, summary: LayerSummary) -> None:
@@ -191,45 +179,24 @@ class LayerInputs:
                 self._add_constant(block, path, reading)
         for block, sources in summary.sources.items():
             self._sources[block] |= sources
+        for block, is_intermediate in summary.is_intermediate.items():
+            self._is_intermediate[block] = self._is_intermediate.get(block, True) & is_intermediate
         for key, digest in summary.digests.items():
             block, path, _ = key
             first_digest, _ = self._first_values.setdefault(key, (digest, 0))
             if first_digest != digest and path in self._constants[block]:
                 self.varied_blocks.add(block)
 
-    def _record_traced_constant(
-        self, block: str, path: str, module: nn.Module, inputs: Sequence[Any], outputs: list[Any]
-    ) -> bool:
-        """Return whether the call computed all of `outputs` from a constant input and no data.
+    def _get_owner(self, parameter: Tensor) -> str | None:
+        return self._owners.get(id(parameter), self._gathered_owners.get(parameter))  # type: ignore[no-untyped-call]
 
-        A table is a learned vector if its fixed index is no argument, or if it is called alone with
-        one index in each row. With a sequence, the module that reads its output has the constant.
-        """
-        if not (mark := self.flow.get_mark(outputs)):
-            return False
-        if isinstance(module, nn.Embedding) and any(x.shape[1:-1].numel() > 1 for x in outputs):
-            self._has_traced_table = True
-            return True
-        base_ids = {id(get_base(x)) for x in inputs if is_readable(x)}
-        if not isinstance(module, nn.Embedding) and (
-            self._constants[block]
-            or any(self.flow.get_mark([x]) for x in inputs)
-            or not base_ids.isdisjoint(map(id, self._table_indexes))
-        ):
-            self._add_constant(block, path + CALL_SUFFIX, Reading(mark))
-            return True
-        self.flow.remove_marks(outputs)
-        return False
-
-    def _read_operand(self, value: Any) -> int | None:
-        """Compare it with the operand of the same index in earlier calls of the last module."""
-        block, path, index = self._operand_key
-        self._operand_key = block, path, index - 1
-        reading = self._read_value(self._operand_key, value)
-        return reading if reading in CONSTANT else None
+    def _find_input_sources(self, block: str) -> set[str | None]:
+        """Omit the blocks, such as private norms, that only transformed others' activations."""
+        intermediate_blocks = {name for name, value in self._is_intermediate.items() if value}
+        return self._sources[block] - (intermediate_blocks - self.varied_blocks)
 
     def _has_only_constants(self, block: str) -> bool:
-        has_other_input = block in self.varied_blocks or self._sources[block]
+        has_other_input = block in self.varied_blocks or self._find_input_sources(block)
         return bool(self._constants[block]) and not has_other_input
 
     def _add_constant(self, block: str, path: str, reading: Reading) -> None:
@@ -249,9 +216,9 @@ class LayerInputs:
             if Reading.VARIED in union:
                 self._constants[block].pop(path, None)
             return union & ~CONSTANT
+        if isinstance(module, nn.Embedding):  # with a fixed index, it is a learned vector
+            return Reading(0)
         reading = max(tensor_readings)
-        if isinstance(module, nn.Embedding) or self.flow.get_mark(filter(torch.is_tensor, inputs)):
-            return reading  # a learned vector, or the result of a constant that is recorded
         if path.endswith(CALL_SUFFIX) or reading <= Reading.FIXED or not self._has_noise_in_call:
             self._add_constant(block, path, reading)
         return reading
@@ -272,7 +239,8 @@ class LayerInputs:
                 self._varied_keys.add(key)
             else:
                 pattern = collapse_axes(value.detach()).resolve_conj().resolve_neg().flatten()
-                prefix = convert_to_array(pattern[:MAX_HASHED_SIZE]).tobytes()
+                # An array that shared the argument's storage would make it unresizable.
+                prefix = convert_to_array(pattern[:MAX_HASHED_SIZE].clone()).tobytes()
                 digest = xxhash.xxh3_64_intdigest(prefix), int(compute_checksum(pattern))
                 is_fixed = is_blank(value, pattern) or is_uniform(value)
                 reading = Reading.FIXED if is_fixed else Reading.FIRST_ROW

@@ -1,4 +1,4 @@
-"""What is computed from a placeholder and random numbers is no data, in any operation."""
+"""Declarations for encoders with operations, or other blocks' layers, between their layers."""
 
 import contextlib
 
@@ -6,9 +6,10 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
-from torch.overrides import BaseTorchFunctionMode, _get_current_function_mode_stack
+from torch.overrides import has_torch_function
 
-from tests.torch_adapter.models import observe_round
+from blockfed.torch.declarations.declaration import BlockSelector
+from tests.torch_adapter.models import observe_round, select_blocks
 from tests.torch_adapter.test_layer_inputs import (
     ALL_BLOCKS,
     CONFIG,
@@ -59,7 +60,7 @@ ENCODINGS = {
 @pytest.mark.parametrize("row_counts", [(4, 4, 1), (1, 1, 1)], ids=str)
 @pytest.mark.parametrize("is_frozen", [False, True])
 @pytest.mark.parametrize("style", ENCODINGS)
-def test_noise_of_a_placeholder_is_no_data(create_site, style, is_frozen, row_counts):  # noqa: F811
+def test_one_real_row_among_placeholders_is_declared(create_site, style, is_frozen, row_counts):  # noqa: F811
     site = create_site(encoder := TextEncoder() if style == "text" else PathEncoder(0.2))
     encoder.requires_grad_(not is_frozen)
     expected = ALL_BLOCKS - {"xray"} if is_frozen else ALL_BLOCKS
@@ -70,7 +71,6 @@ def test_noise_of_a_placeholder_is_no_data(create_site, style, is_frozen, row_co
     assert declare_blocks(generate_batches(row_counts)) == expected
     for placeholder in PLACEHOLDERS.values():
         batches = [placeholder.repeat(row_count, 1) for row_count in row_counts]
-        assert declare_blocks(batches) == {"other"}
         assert declare_blocks([*batches, torch.randn(1, 8)]) == expected
         assert declare_blocks([torch.randn(1, 8), *batches]) == expected
 
@@ -85,6 +85,18 @@ def write_into_a_view(features, rows):
     return features
 
 
+def write_at_integer_indexes(features, rows):
+    codes = torch.zeros(len(rows), 8)
+    for index, columns in enumerate(rows.topk(3).indices.tolist()):
+        codes[index, columns] = 1
+    return features + codes
+
+
+def write_into_an_array_of_zeros(features, rows):
+    (buffer := torch.zeros(len(rows), 8)).numpy()[:] = rows.numpy()
+    return features + buffer
+
+
 HIDDEN_OPERANDS = {
     "list": lambda features, rows: features + torch.tensor(rows.tolist()),
     "array": lambda features, rows: features + torch.from_numpy(rows.numpy()),
@@ -92,6 +104,8 @@ HIDDEN_OPERANDS = {
     "equal_rows": lambda features, rows: features + rows[:1].expand_as(rows),
     "kernel": write_outside_pytorch,
     "view": write_into_a_view,
+    "indexes": write_at_integer_indexes,
+    "zeros_array": write_into_an_array_of_zeros,
 }
 
 
@@ -120,51 +134,14 @@ def test_learned_vector_with_dropout_is_declared(create_site):  # noqa: F811
         assert site.declare_blocks(encode, generate_batches([4] * 3)) == ALL_BLOCKS
 
 
-@pytest.mark.parametrize(
-    "create_context", [contextlib.nullcontext, lambda: torch.device("cpu"), BaseTorchFunctionMode]
-)
-@pytest.mark.parametrize("has_closure", [False, True])
-def test_trace_ends_with_each_step(create_site, create_context, has_closure):  # noqa: F811
-    site = create_site(encoder := Encoder(0.2))
-
-    def compute_gradients():
-        with create_context():
-            outputs = encoder(torch.zeros(4, 8))
-        outputs.sum().backward()
-
-    def train_model(model):
-        optimizer = torch.optim.SGD(model.parameters())
-        optimizer.step(compute_gradients if has_closure else compute_gradients())
-        assert not _get_current_function_mode_stack()
-        compute_gradients()
-
-    observe_round(site.model, train_model, CONFIG, selector=site.selector)
-    assert not _get_current_function_mode_stack()
-
-
-def test_default_device_can_change_during_a_trace(create_site):  # noqa: F811
-    site = create_site(encoder := PathEncoder(0.2))
-
-    def encode(rows, other):
-        torch.set_default_device("cpu")
-        try:
-            return encoder({"xray": rows, "other": other})
-        finally:
-            torch.set_default_device(None)
-
-    assert site.declare_blocks(encode, generate_batches([4] * 3)) == ALL_BLOCKS
-    assert site.declare_blocks(encode, [PLACEHOLDERS["blank"].repeat(4, 1)] * 3) == {"other"}
-    assert not _get_current_function_mode_stack()
-
-
 class CompiledModel(nn.ModuleDict):
     def forward(self, rows, other):
-        return self.projection(functional.dropout(self.xray(rows), 0.2)) + self.other(other)
+        return self.projection(self.xray(rows)) + self.other(other)
 
 
 @pytest.mark.parametrize("row_count", [1, 4])
 def test_replay_of_a_compiled_model_shows_a_placeholder(create_site, row_count):  # noqa: F811
-    site = create_site(PathEncoder(0.2))
+    site = create_site(Encoder(0.2))
     forward = torch.compile(model := CompiledModel(site.model), backend="eager")
 
     def declare_blocks(batches):
@@ -217,7 +194,7 @@ class TokenEncoder(Encoder):
 
 
 @pytest.mark.parametrize("row_count", [1, 4])
-def test_parameter_outside_a_call_counts_only_with_data(create_site, row_count):  # noqa: F811
+def test_parameter_outside_a_call_is_declared_with_data(create_site, row_count):  # noqa: F811
     site = create_site(encoder := TokenEncoder())
     batches = [PLACEHOLDERS["blank"].repeat(row_count, 1)] * 3
 
@@ -229,20 +206,7 @@ def test_parameter_outside_a_call_counts_only_with_data(create_site, row_count):
         return features + (other @ encoder.matrix.t()).mean(0)
 
     assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
-    assert site.declare_blocks(encode, batches) == {"other"}
     assert site.declare_blocks(encode_with_matrix, batches) == ALL_BLOCKS
-
-
-@pytest.mark.parametrize("row_count", [1, 4])
-def test_placeholder_through_a_layer_of_another_block_is_left_out(create_site, row_count):  # noqa: F811
-    site = create_site(encoder := Encoder(0.2))
-    site.model.other.norm = nn.LayerNorm(8)
-
-    def encode(rows, _):
-        return encoder.output(encoder.dropout(site.model.other.norm(encoder.stem(rows))))
-
-    assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
-    assert site.declare_blocks(encode, [torch.ones(row_count, 8)] * 3) == {"other"}
 
 
 class BatchTensor(torch.Tensor):
@@ -256,16 +220,16 @@ class BatchTensor(torch.Tensor):
 
 
 def test_tensor_subclass_is_read_as_a_plain_tensor(create_site):  # noqa: F811
-    site = create_site(encoder := PathEncoder(0.2))
+    site = create_site(encoder := Encoder(0.2))
 
     def encode(rows, _):
-        return 2 * encoder(rows.as_subclass(BatchTensor))
+        return encoder(rows.as_subclass(BatchTensor))
 
     assert site.declare_blocks(encode, generate_batches([1] * 3)) == ALL_BLOCKS
     assert site.declare_blocks(encode, [torch.ones(1, 8)] * 3) == {"other"}
 
 
-def test_trace_causes_no_second_compilation(create_site):  # noqa: F811
+def test_single_rows_cause_no_second_compilation(create_site):  # noqa: F811
     site, graphs = create_site(encoder := Encoder(0.2)), []
     torch.compiler.reset()
     encoder.output = nn.Sequential(encoder.output, nn.Tanh())
@@ -277,7 +241,7 @@ def test_trace_causes_no_second_compilation(create_site):  # noqa: F811
 
 
 @pytest.mark.parametrize("row_count", [1, 4])
-def test_empty_text_is_left_out_after_a_table_that_is_called_alone(create_site, row_count):  # noqa: F811
+def test_text_is_declared_after_a_table_that_is_called_alone(create_site, row_count):  # noqa: F811
     site = create_site(
         layers := nn.ModuleList([nn.Embedding(100, 8), nn.GRU(8, 8, batch_first=True)])
     )
@@ -290,7 +254,6 @@ def test_empty_text_is_left_out_after_a_table_that_is_called_alone(create_site, 
     assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
     for placeholder in PLACEHOLDERS.values():
         batches = [placeholder.repeat(row_count, 1)] * 3
-        assert site.declare_blocks(encode, batches) == {"other"}
         assert site.declare_blocks(encode, [torch.randn(row_count, 8), *batches]) == ALL_BLOCKS
 
 
@@ -300,3 +263,86 @@ def test_unreadable_operand_fails_no_operation(create_site):  # noqa: F811
     encoder.apply_output = lambda features: features + packed.view(torch.uint8).flatten()
 
     assert site.declare_blocks(lambda x, _: encoder(x), generate_batches([1] * 3)) == ALL_BLOCKS
+
+
+@pytest.mark.parametrize("rows", [torch.zeros(4, 8), torch.randn(1, 8)], ids=["zeros", "one_row"])
+def test_forward_pass_has_no_function_mode(create_site, rows):  # noqa: F811
+    """A mode changes the results of `nn.TransformerEncoder` and of some compiled functions."""
+    site = create_site(encoder := Encoder(0.2))
+
+    def apply_output(features):
+        assert not has_torch_function([features])
+        return encoder.output(features)
+
+    encoder.apply_output = apply_output
+    site.declare_blocks(lambda x, _: encoder(x), generate_batches([4] * 3))
+    site.declare_blocks(lambda x, _: apply_output(encoder(x)), [rows])
+
+
+def test_storage_of_an_argument_stays_resizable(create_site):  # noqa: F811
+    site, rows = create_site(encoder := Encoder(0)), torch.randn(1, 8)
+    site.declare_blocks(lambda *_: encoder(rows), [rows])
+
+    assert rows.untyped_storage().resizable()
+
+
+ALL_DTYPES = {x for x in vars(torch).values() if isinstance(x, torch.dtype)}
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+@pytest.mark.parametrize(
+    "dtype",
+    sorted((x for x in ALL_DTYPES if "qint" not in str(x) and "quint" not in str(x)), key=str),
+    ids=str,
+)
+def test_input_of_any_dtype_is_declared(create_site, dtype, row_count):  # noqa: F811
+    site = create_site(encoder := Encoder(0))
+    encoder.forward = lambda rows: Encoder.forward(encoder, rows.view(torch.uint8)[:, :8].float())
+    shape = 3, row_count, 8 * dtype.itemsize
+    batches = torch.randint(2, shape, dtype=torch.uint8)
+
+    assert site.declare_blocks(lambda x, _: encoder(x.view(dtype)), batches) == ALL_BLOCKS
+
+
+NORM_CONFIG = """
+name = "test"
+blocks = [
+    { name = "xray", tensors = ["xray.*"], modalities = ["xray"] },
+    { name = "norms", tensors = ["norms.*"] },
+    { name = "other", tensors = ["other.*"] },
+]
+"""
+# Each returns the input of the encoder's last layer from `features`, its first layer's output.
+NORM_INPUTS = {
+    "placeholder": lambda model, features, rows: model.norms.norm(features),
+    "operand": lambda model, features, rows: model.norms.norm(features + rows),
+    "equal_rows": lambda model, features, rows: model.norms.norm(features + rows[:1]),
+    "norm_argument": lambda model, features, rows: features + model.norms.norm(rows),
+    "table": lambda model, features, rows: features + model.norms.table(rows.argmax(1)),
+    "other_block": lambda model, features, rows: model.norms.norm(features + model.other(rows)),
+}
+
+
+@pytest.mark.parametrize("row_counts", [(4, 4, 4), (4, 4, 1), (1, 1, 1)], ids=str)
+@pytest.mark.parametrize("name", NORM_INPUTS)
+def test_encoder_with_norms_in_another_block_is_declared_only_with_data(name, row_counts):
+    torch.manual_seed(0)
+    norms = nn.ModuleDict({"norm": nn.LayerNorm(8), "table": nn.Embedding(8, 8)})
+    model = nn.ModuleDict({"xray": Encoder(0.2), "norms": norms, "other": nn.Linear(8, 8)})
+
+    def declare_blocks(create_images):
+        def train_model(_):
+            optimizer = torch.optim.AdamW(model.parameters())
+            for rows in generate_batches(row_counts):
+                features = NORM_INPUTS[name](model, model.xray.stem(create_images(rows)), rows)
+                outputs = model.xray.output(model.xray.dropout(features)) + model.other(rows)
+                (outputs - 1).square().mean().backward()
+                optimizer.step()
+                optimizer.zero_grad()
+
+        options = {"selector": selector, "example_count": 100}
+        return select_blocks(model, train_model, NORM_CONFIG, **options).example_counts
+
+    with contextlib.closing(BlockSelector()) as selector:
+        assert "xray" in declare_blocks(torch.randn_like)
+        assert ("xray" in declare_blocks(torch.ones_like)) == (name != "placeholder")

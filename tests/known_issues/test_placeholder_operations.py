@@ -1,0 +1,102 @@
+"""Layouts in which an encoder that read only placeholders is declared. See README.md."""
+
+import pytest
+from torch import nn
+from torch.nn import functional
+
+from tests.known_issues.test_unproven_training import expect_failure
+from tests.torch_adapter.test_layer_inputs import (
+    ALL_BLOCKS,
+    PLACEHOLDERS,
+    Encoder,
+    create_site,  # noqa: F401
+    generate_batches,
+)
+from tests.torch_adapter.test_placeholder_layouts import (
+    ENCODINGS,
+    PathEncoder,
+    TextEncoder,
+    TokenEncoder,
+    convert_to_tokens,
+)
+
+
+def assert_placeholders_are_omitted(site, encode, row_counts, expected=ALL_BLOCKS):
+    if site.declare_blocks(encode, generate_batches(row_counts)) != expected:
+        pytest.fail("the round with data was not declared")
+    for placeholder in PLACEHOLDERS.values():
+        batches = [placeholder.repeat(row_count, 1) for row_count in row_counts]
+        assert site.declare_blocks(encode, batches) == {"other"}
+
+
+@expect_failure("the autograd graph does not distinguish a random mask or a scalar from data")
+@pytest.mark.parametrize("row_counts", [(4, 4, 1), (1, 1, 1)], ids=str)
+@pytest.mark.parametrize("is_frozen", [False, True])
+@pytest.mark.parametrize("style", ENCODINGS)
+def test_noise_of_a_placeholder_is_no_data(create_site, style, is_frozen, row_counts):  # noqa: F811
+    site = create_site(encoder := TextEncoder() if style == "text" else PathEncoder(0.2))
+    encoder.requires_grad_(not is_frozen)
+    expected = ALL_BLOCKS - {"xray"} if is_frozen else ALL_BLOCKS
+
+    assert_placeholders_are_omitted(
+        site, lambda *x: ENCODINGS[style](encoder, *x), row_counts, expected
+    )
+
+
+@expect_failure("the noise may be the other argument's data")
+def test_placeholder_in_a_whole_batch_is_left_out_after_frozen_dropout(create_site):  # noqa: F811
+    site = create_site(encoder := Encoder(0.2))
+    encoder.stem.requires_grad_(False)
+
+    assert_placeholders_are_omitted(site, lambda *x: ENCODINGS["dictionary"](encoder, *x), [4] * 3)
+
+
+@expect_failure("a parameter outside the recorded calls may have been applied to data")
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_placeholder_beside_a_class_token_is_left_out(create_site, row_count):  # noqa: F811
+    site = create_site(encoder := TokenEncoder())
+
+    assert_placeholders_are_omitted(site, lambda x, _: encoder.compute_features(x), [row_count] * 3)
+
+
+@expect_failure("the layers of a block that has read data are not recorded")
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_placeholder_through_a_layer_of_another_block_is_left_out(create_site, row_count):  # noqa: F811
+    site = create_site(encoder := Encoder(0.2))
+    site.model.other.norm = nn.LayerNorm(8)
+
+    def encode(rows, _):
+        return encoder.output(encoder.dropout(site.model.other.norm(encoder.stem(rows))))
+
+    assert_placeholders_are_omitted(site, encode, [row_count] * 3)
+
+
+@expect_failure("a table with fixed indexes may hold learned queries")
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_empty_text_is_left_out_after_a_table_that_is_called_alone(create_site, row_count):  # noqa: F811
+    layers = nn.ModuleList([nn.Embedding(100, 8), nn.GRU(8, 8, batch_first=True)])
+
+    def encode(rows, _):
+        return layers[1](functional.dropout(layers[0](convert_to_tokens(rows)), 0.2))[0].mean(1)
+
+    assert_placeholders_are_omitted(create_site(layers), encode, [row_count] * 3)
+
+
+@expect_failure("an argument that is no tensor, such as a decoder's cache, may be data")
+def test_placeholder_beside_a_cache_object_is_left_out(create_site):  # noqa: F811
+    site = create_site(encoder := Encoder(0))
+    encoder.forward = lambda rows, cache: 2 * Encoder.forward(encoder, rows)
+
+    assert_placeholders_are_omitted(site, lambda x, _: encoder(x, object()), [4] * 3)
+
+
+@expect_failure("the adapter's scale is an operand between the layers")
+def test_placeholder_is_left_out_with_an_adapter_in_another_block(create_site):  # noqa: F811
+    site = create_site(encoder := Encoder(0.2))
+    adapter = site.model.projection.adapter = nn.Linear(8, 8)
+
+    def encode(rows, _):
+        features = encoder.stem(rows) + 2 * adapter(rows)
+        return encoder.output(encoder.dropout(features))
+
+    assert_placeholders_are_omitted(site, encode, [4] * 3)
