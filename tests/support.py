@@ -1,10 +1,12 @@
 """What the tests of real clusters share."""
 
 import asyncio
+import contextlib
 import subprocess
 import sys
 import time
 
+import psutil
 from safetensors.numpy import save_file
 
 from blockfed.protocol.sites import Grant
@@ -40,6 +42,20 @@ async def wait_until_async(condition, timeout=30):
     async with asyncio.timeout(timeout):
         while not condition():
             await asyncio.sleep(0.005)
+
+
+def pause_completely(node):
+    """SIGSTOP returns at once, while a thread may still be in a call that changes a file."""
+
+    def is_stopped():
+        with contextlib.suppress(psutil.NoSuchProcess):
+            threads = [psutil.Process(x.id) for process in processes for x in process.threads()]
+            return all(thread.status() == psutil.STATUS_STOPPED for thread in threads)
+
+    node.pause()
+    parent = psutil.Process(node.pid)
+    processes = [parent, *parent.children(recursive=True)]
+    wait_until(is_stopped)
 
 
 def edit_grant(grant, **changes):

@@ -7,14 +7,14 @@ import pytest
 from tests.compatibility.previous_release import write_previous_release
 from tests.control.harness import create_cluster, run_command
 from tests.faults.test_outdated_disks import erase_worker, read_health, read_identity, restore_disk
-from tests.support import run_blockfed, wait_until
+from tests.support import pause_completely, run_blockfed, wait_until
 
 
 def roll_back_majority(cluster):
     """Stop every node. Only the first replica keeps a confirmed setting."""
     current, *others = cluster.replicas
     for node in others:
-        node.pause()
+        pause_completely(node)
     for node in others:
         shutil.copytree(node.data_directory, node.directory / "disk-copy")
     for node in others:

@@ -20,7 +20,7 @@ from blockfed.site.attestation import read_attestation
 from blockfed.testing.faults.chunk_files import list_intact_digests
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.operations.harness import run_as
-from tests.support import run_blockfed, wait_until
+from tests.support import pause_completely, run_blockfed, wait_until
 
 
 def commit_round(cluster, sites):
@@ -44,7 +44,7 @@ def read_identity(data_directory):
 
 
 def copy_disk(node):
-    node.pause()
+    pause_completely(node)
     shutil.copytree(node.data_directory, node.directory / "disk-copy")
     node.resume()
 

@@ -12,6 +12,7 @@ from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address, Frame
 from blockfed.transport.http import server
 from blockfed.transport.http.client import HttpNetwork
+from blockfed.transport.sockets import TcpStatistics
 from tests.transport.harness import (
     DOWNLOAD,
     EXPECTED_RESULTS,
@@ -152,6 +153,20 @@ def test_slow_link_and_slow_producer_do_not_time_out(tmp_path):
             relay.delay_seconds = 0.1
             upload = pair.network.upload(pair.address, UPLOAD, Text(), produce_slowly(), timeout)
             assert (await run_all([upload, download(pair.network, relay.address)]))[0].text == "1"
+
+    asyncio.run(run())
+
+
+def test_timeout_counts_from_the_send_buffers_last_progress(tmp_path):
+    async def run():
+        async with start_pair(tmp_path) as pair:
+            await send_request(pair.network, pair.address, "call")
+            (stream,) = pair.network.pool._idle_streams[pair.address]
+            stream._progressed_at -= 100
+            stream.read_statistics = lambda: TcpStatistics(0, None, 7, 0, 0, 0)
+            assert stream._extend_timeout(10) == 3
+            with pytest.raises(RequestError, match="no progress for 7 s"):
+                stream._extend_timeout(7)
 
     asyncio.run(run())
 

@@ -349,7 +349,7 @@ class TlsStream:
         if (seconds := self._progressed_at + timeout - self._loop.time()) > 0:
             return seconds
         statistics = self.read_statistics()
-        if statistics and statistics.stalled_seconds < timeout / 2:
+        if statistics and statistics.stalled_seconds < timeout:
             return timeout - statistics.stalled_seconds
         detail = f"{self.label}: no progress for {timeout:g} s"
         raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail)
