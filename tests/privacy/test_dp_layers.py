@@ -2,6 +2,7 @@
 
 import copy
 import functools
+import signal
 
 import pytest
 import torch
@@ -158,3 +159,58 @@ def test_retry_after_a_change_without_noise_is_not_charged(directory):
         with pytest.raises(PolicyError, match="without the noise"):
             trainer.take_step()
     assert count_charged_steps(directory) <= 1
+
+
+@pytest.mark.parametrize("error_type", [Exception, TimeoutError, RuntimeError])
+@pytest.mark.parametrize("phase", ["forward", "backward"])
+def test_exception_of_a_signal_handler_ends_the_step(directory, caplog, error_type, phase):
+    def raise_error(message, number, frame):
+        signal.signal(number, signal.SIG_IGN)
+        raise error_type(message)
+
+    def compute_losses(batch):
+        losses = model(batch)[:, 0]
+        if phase == "forward":
+            signal.raise_signal(signal.SIGUSR1)
+        losses.register_hook(lambda _: signal.raise_signal(signal.SIGUSR1))
+        return losses
+
+    trainer = create_trainer(model := create_model(), directory, None, compute_losses)
+    previous_handler = signal.signal(signal.SIGUSR1, functools.partial(raise_error, "preempted"))
+    try:
+        with pytest.raises(error_type, match="preempted"):
+            trainer.take_step()
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert "one patient at a time" not in caplog.text
+
+
+def test_wrapped_submodule_keeps_no_patient_gradients(directory):
+    model = nn.Sequential(GradSampleModule(nn.Linear(4, 8)), nn.Linear(8, 1))
+    trainer = create_trainer(model, directory)
+
+    for _ in range(2):
+        assert trainer.take_step()
+        assert all(parameter.grad_sample is None for parameter in model.parameters())
+
+
+@pytest.mark.parametrize(
+    "create_layer",
+    [
+        lambda: nn.utils.spectral_norm(nn.Linear(4, 4)),
+        lambda: nn.utils.parametrizations.spectral_norm(nn.Linear(4, 4)),
+        lambda: nn.InstanceNorm1d(2, track_running_stats=True),
+    ],
+    ids=["spectral_hook", "spectral_parametrization", "instance_norm"],
+)
+def test_frozen_layer_with_changing_buffers_needs_evaluation_mode(directory, create_layer):
+    layer = create_layer().requires_grad_(False)
+    model = nn.Sequential(layer, nn.Flatten(), nn.Linear(8, 1))
+    patients = torch.randn(7, 2, 4)
+
+    with pytest.raises((ConfigurationError, PolicyError), match=r"call eval\(\)"):
+        create_trainer(model, directory, patients).take_step()
+    assert count_charged_steps(directory) == 0
+
+    layer.eval()
+    assert create_trainer(model, directory, patients).take_step()

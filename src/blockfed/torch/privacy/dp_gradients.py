@@ -1,14 +1,20 @@
 """The sum of clipped per-patient gradients. See journal/bug-dp-patient-rows.md."""
 
+import contextlib
+import functools
 import logging
 import math
-from collections.abc import Callable, Sequence
+import signal
+import traceback
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 import torch
 from torch import Tensor, nn
 from torch.nn.modules.batchnorm import _BatchNorm
 from torch.nn.modules.instancenorm import _InstanceNorm
+from torch.nn.utils.parametrizations import _SpectralNorm
+from torch.nn.utils.spectral_norm import SpectralNorm
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
@@ -20,6 +26,9 @@ from blockfed.torch.privacy.dp_random import sample_noise
 # Relative differences between Opacus's weighted rows and autograd's gradient.
 MAX_ROW_ERROR = 3e-5  # above it, autograd computes this batch
 MAX_ROUNDING_ERROR = 1e-3  # above it, every later batch too
+# What Opacus, functorch and autograd raise for a layer that the hooks do not support.
+OPACUS_ERRORS = (AssertionError, AttributeError, LookupError, RuntimeError, TypeError, ValueError)
+SIGNAL_NUMBERS = tuple(signal.valid_signals())
 
 LossFunction = Callable[[Sequence[int]], Tensor]  # of the patients with these indexes
 
@@ -47,10 +56,8 @@ class ClippedGradients:
         self._sums: dict[Tensor, Tensor] = {}  # by trained parameter
         self._uses_opacus = True
         self._clear_gradients()
-        try:
-            self._hooks.prepare_layers()
-        except Exception as error:  # Opacus copies each layer for which it has no formula
-            self._disable_opacus(f"Opacus cannot prepare a layer ({type(error).__name__})")
+        with self._catch_opacus_errors("Opacus cannot prepare a layer ({})"):
+            self._hooks.prepare_layers()  # it copies each layer for which it has no formula
 
     def validate_model(self) -> None:
         """Refuse what is known to fail without reading a patient, and so without a charge."""
@@ -71,7 +78,8 @@ class ClippedGradients:
         ]:
             raise PolicyError(
                 f"the instance-norm layers {format_names(paths)} would change running_mean and "
-                "running_var without the noise; create them with track_running_stats=False"
+                "running_var without the noise; create them with track_running_stats=False, or "
+                "call eval() on those that this site does not train"
             )
         if paths := [
             path
@@ -81,6 +89,13 @@ class ClippedGradients:
             raise PolicyError(
                 f"the embeddings {format_names(paths)} would rescale the rows that patients use "
                 "without the noise; create them with max_norm=None"
+            )
+        if paths := [
+            path for path, layer in layers.items() if layer.training and _has_spectral_norm(layer)
+        ]:
+            raise ConfigurationError(
+                f"the spectral-norm layers {format_names(paths)} would change their vectors "
+                "without the noise; freeze them with requires_grad_(False), and call eval() on them"
             )
         if dtypes := {p.dtype for p in self._list_trained_parameters()} - {
             torch.float32,
@@ -106,6 +121,7 @@ class ClippedGradients:
                 self._accumulate_rows(rows, self._compute_factors(_compute_row_norms(rows)))
         finally:
             self._clear_gradients()
+            self._hooks.clear_samples()  # a GradSampleModule in the model has its own hooks
 
     def set_noisy_gradients(self, expected_batch_size: float) -> None:
         """Every parameter gets noise, also if no sampled patient reached it."""
@@ -121,27 +137,26 @@ class ClippedGradients:
 
     def _add_rows(self, compute_losses: LossFunction, indexes: Sequence[int]) -> bool:
         """Add Opacus's rows, or return False if they are not the patients' gradients."""
-        try:
-            with self._hooks.attach_hooks():
-                losses = _run_forward(compute_losses, indexes)
-                if not losses.requires_grad:  # these patients reach no trained parameter
-                    return True
-                torch.autograd.backward(losses, torch.ones_like(losses), retain_graph=True)
-                self._hooks.disable_hooks()
-                rows = [_get_patient_rows(parameter, len(indexes)) for parameter in self._sums]
-                norms = _compute_row_norms(rows)
-                factors = self._compute_factors(norms)
-                # After clipping, so that one large gradient cannot hide an error in another row.
-                weights = factors * _sample_check_weights(len(indexes)).to(factors)
-                difference = self._measure_difference(rows, losses, weights)
-                norm = float((weights * norms).norm())
-        except ConfigurationError:  # a reduced loss would pass for one patient
-            raise
-        except Exception as error:  # the fallback raises it again, unless Opacus caused it
-            self._disable_opacus(
-                f"a batch raised {type(error).__name__} with Opacus's hooks, which support no "
-                "in-place change of a layer's output, nn.LSTM, nn.GRU or nn.MultiheadAttention"
-            )
+        with (
+            self._catch_opacus_errors(
+                "a batch raised {} with Opacus's hooks, which support no in-place change of a "
+                "layer's output, nn.LSTM, nn.GRU or nn.MultiheadAttention"
+            ),
+            self._hooks.attach_hooks(),
+        ):
+            losses = _run_forward(compute_losses, indexes)
+            if not losses.requires_grad:  # these patients reach no trained parameter
+                return True
+            torch.autograd.backward(losses, torch.ones_like(losses), retain_graph=True)
+            self._hooks.disable_hooks()
+            rows = [_get_patient_rows(parameter, len(indexes)) for parameter in self._sums]
+            norms = _compute_row_norms(rows)
+            factors = self._compute_factors(norms)
+            # After clipping, so that one large gradient cannot hide an error in another row.
+            weights = factors * _sample_check_weights(len(indexes)).to(factors)
+            difference = self._measure_difference(rows, losses, weights)
+            norm = float((weights * norms).norm())
+        if not self._uses_opacus:
             return False
         if difference <= MAX_ROW_ERROR * norm < math.inf:
             self._accumulate_rows(rows, factors)
@@ -152,6 +167,19 @@ class ClippedGradients:
                 "not the patients, a parameter is used outside its layer, or autocast rounds them"
             )
         return False
+
+    @contextlib.contextmanager
+    def _catch_opacus_errors(self, reason_format: str) -> Iterator[None]:
+        """The fallback raises a model's own error again, but not that of a signal handler."""
+        handlers = [*map(signal.getsignal, SIGNAL_NUMBERS)]  # now, as one may uninstall itself
+        try:
+            yield
+        except ConfigurationError:  # a reduced loss would pass for one patient
+            raise
+        except OPACUS_ERRORS as error:
+            if any(_is_raised_by(handler, error) for handler in handlers if callable(handler)):
+                raise
+            self._disable_opacus(reason_format.format(type(error).__name__))
 
     def _disable_opacus(self, reason: str) -> None:
         self._uses_opacus = False
@@ -180,6 +208,18 @@ class ClippedGradients:
     def _clear_gradients(self) -> None:
         for parameter in self._parameters:
             parameter.grad = None
+
+
+def _is_raised_by(function: Callable[..., object], error: BaseException) -> bool:
+    while isinstance(function, functools.partial):
+        function = function.func
+    codes = [getattr(x, "__code__", None) for x in (function, type(function).__call__)]
+    return any(frame.f_code in codes for frame, _ in traceback.walk_tb(error.__traceback__))
+
+
+def _has_spectral_norm(layer: nn.Module) -> bool:
+    hooks = layer._forward_pre_hooks.values()
+    return isinstance(layer, _SpectralNorm) or any(isinstance(x, SpectralNorm) for x in hooks)
 
 
 def _run_forward(compute_losses: LossFunction, indexes: Sequence[int]) -> Tensor:

@@ -50,16 +50,16 @@ class BatchHooks(GradSampleHooks):  # type: ignore[misc]
             self.capture_backprops_hook, loss_reduction="sum", batch_first=self.batch_first
         )
         with contextlib.ExitStack() as stack:
-            stack.callback(self._clear_samples)
+            stack.callback(self.clear_samples)
             stack.callback(self.disable_hooks)
-            self._clear_samples()
+            self.clear_samples()
             for layer in self._layers:
                 stack.enter_context(layer.register_forward_hook(self.capture_activations_hook))
                 stack.enter_context(layer.register_full_backward_hook(backward_hook))
             self.enable_hooks()
             yield
 
-    def _clear_samples(self) -> None:
+    def clear_samples(self) -> None:
         """Opacus keeps the state of a layer call that the loss omits, and adds it to later rows."""
         for parameter in self._parameters:
             vars(parameter).update(grad_sample=None, _forward_counter=0)
