@@ -39,7 +39,7 @@ These are the features that the last rule omits, in one random sample of each si
 
 **A regression,** found by an independent test, by a model. `hiv` was reported, and then only `smoker`, which had equal counts and so took over its history. One corrected value of `hiv` was then sent.
 The former name now keeps its summaries in `former_features`. A plain copy would not do: that name would no longer be compared with the later summaries of the new one.
-`test_flag_keeps_its_history_after_another_with_equal_counts` failed before.
+`test_flag_keeps_its_history_after_another_with_equal_counts` failed before. [One rule](bug-statistics-history.md) has since replaced the takeover.
 
 **Still open.**
 

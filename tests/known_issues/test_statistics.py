@@ -36,6 +36,18 @@ def test_added_flag_is_sent_beside_a_corrected_one(tmp_path, corrected_count):
     assert "smoker" in prepare_report(tmp_path, {"xray": 200}, features, None).report.features
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_renamed_flag_beside_one_with_its_old_counts_reveals_no_value(tmp_path):
+    indexes = np.arange(200)
+    first = prepare_report(tmp_path, {"xray": 200}, {"hiv": indexes < 40}, None)
+    write_record(tmp_path / HISTORY_FILE_NAME, first.history)
+
+    features = {"smoker": np.roll(indexes < 40, 20), "hiv_status": indexes < 41}
+
+    report = prepare_report(tmp_path, {"xray": 200}, features, None).report
+    assert "hiv_status" not in report.features
+
+
 @pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="docs/known-issues.md")
 @pytest.mark.parametrize("rare_index", [0, 100])
 def test_one_label_may_equal_a_heading(tmp_path, rare_index):

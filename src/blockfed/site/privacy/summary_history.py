@@ -1,6 +1,7 @@
 """A site's earlier summaries, because two that differ by a few values reveal those values.
 
-See journal/bug-repeated-statistics.md.
+A summary stays under the name with which it was sent. A new one is compared with all of them,
+except those that the reports show to be of another column. See journal/bug-statistics-history.md.
 """
 
 import hashlib
@@ -30,7 +31,7 @@ from blockfed.storage.records import read_record
 HISTORY_FILE_NAME = "statistics-history.json"
 LEGACY_FILE_NAME = "statistics.json"  # only release 0.4.0 wrote it
 BUCKET_COUNT = 4096
-MAX_SUMMARY_COUNT = 32  # of one feature
+MAX_SUMMARY_COUNT = 32  # of one name, besides those of release 0.4.0
 # With fewer distinct values, as in flags and scores, unrelated features have similar counts.
 MIN_IDENTIFYING_VALUE_COUNT = 44
 
@@ -51,6 +52,9 @@ class _Fingerprint(Record):
         return any(total >= value_count for total in accumulate(excesses))
 
 
+_Keys = Mapping[str, tuple[_Fingerprint, int]]  # with the example count, by a report's names
+
+
 class _Release(Record):
     example_count: int  # not rounded
     policy_limits: tuple[int, int]
@@ -58,6 +62,10 @@ class _Release(Record):
     edges: tuple[float, ...] = ()
     fingerprint: _Fingerprint | None = None  # None: from release 0.4.0
     number_fingerprint: _Fingerprint | None = None  # of categories that all spell numbers
+
+    @property
+    def is_legacy(self) -> bool:
+        return not (self.fingerprint and self.fingerprint.digest)
 
     def describes(self, fingerprint: _Fingerprint, example_count: int) -> bool:
         return (self.fingerprint, self.example_count) == (fingerprint, example_count)
@@ -69,17 +77,20 @@ class _LegacyHistory(Record):
 
 class SummaryHistory(Record):
     features: dict[str, tuple[_Release, ...]] = {}  # the last sent one first
-    # Of names whose history a new name took over; equal counts may have been a coincidence.
-    former_features: dict[str, tuple[_Release, ...]] = {}
+    distinct_names: dict[str, frozenset[str]] = {}  # for each name, those of other columns
 
 
 def read_history(site_directory: Path) -> SummaryHistory:
-    if (path := site_directory / HISTORY_FILE_NAME).exists():
-        return read_record(path, SummaryHistory)
+    """Include the summaries of release 0.4.0, which may have run again since the last report."""
+    path = site_directory / HISTORY_FILE_NAME
+    history = read_record(path, SummaryHistory) if path.exists() else SummaryHistory()
+    groups = dict(history.features)
     if (path := site_directory / LEGACY_FILE_NAME).exists():
-        releases = read_record(path, _LegacyHistory).features
-        return SummaryHistory(features={name: (x,) for name, x in releases.items()})
-    return SummaryHistory()
+        for name, release in read_record(path, _LegacyHistory).features.items():
+            group = groups.get(name, ())
+            if all(x.replace(fingerprint=None) != release for x in group):
+                groups[name] = (release, *group)
+    return history.replace(features=groups)
 
 
 def release_summaries(
@@ -90,20 +101,9 @@ def release_summaries(
 ) -> tuple[dict[str, FeatureSummary], SummaryHistory]:
     """Return what may be sent for the results of `convert_values`, and the new history."""
     keys = {name: (_compute_fingerprint(x), len(x)) for name, x in features.items()}
-    groups, former_groups = dict(history.features), dict(history.former_features)
-    for name in (name for name in features if name not in history.features):
-        old_names = (x for x in groups if x not in features and groups[x][0].describes(*keys[name]))
-        if (old_name := next(old_names, None)) is not None:  # only its name has changed
-            groups[name] = former_groups[old_name] = groups.pop(old_name)
-    # A new name may continue any summary whose values this report no longer has under their name.
-    predecessors = [
-        release
-        for name, group in groups.items()
-        for release in group
-        if not (name in keys and release.describes(*keys[name]))
-        and (release.summary.cells or release.summary.moments)
-    ]
-    history, summaries = SummaryHistory(features=groups, former_features=former_groups), {}
+    distinct_names = _find_distinct_names(history, features, keys)
+    groups, predecessors = history.features, _find_predecessors(history, keys, distinct_names)
+    history, summaries = history.replace(distinct_names=distinct_names), {}
     minimum = policy.get_min_cell_count()
     sent_cells = {
         name: assign_cells(features[name], groups[name][0].edges, groups[name][0].summary)
@@ -112,7 +112,7 @@ def release_summaries(
     }
     for name, values in features.items():
         edges = convert_edges(name, values, bins.get(name))
-        others = [] if name in groups else predecessors
+        others = predecessors[name]
         releases = _select_release(history, name, values, keys[name][0], edges, others, policy)
         if not releases:
             continue
@@ -132,11 +132,60 @@ def release_summaries(
             )
             continue
         summaries[name], sent_cells[name] = releases[0].summary, cells
-        former_groups = {key: x for key, x in former_groups.items() if key != name}
-        history = SummaryHistory(
-            features=history.features | {name: releases}, former_features=former_groups
-        )
+        history = history.replace(features=history.features | {name: releases})
     return summaries, history
+
+
+def _find_distinct_names(
+    history: SummaryHistory, features: Mapping[str, NDArray[Any]], keys: _Keys
+) -> dict[str, frozenset[str]]:
+    """Add that the columns of one report are distinct, unless they are copies."""
+    columns = {k: tuple(x) if x.dtype == object else x.tobytes() for k, x in features.items()}
+    copy_counts = Counter(columns.values())
+    names = frozenset(name for name, column in columns.items() if copy_counts[column] == 1)
+    return history.distinct_names | {
+        name: _find_earlier_distinct_names(history, keys, name) | (names - {name}) for name in names
+    }
+
+
+def _find_earlier_distinct_names(history: SummaryHistory, keys: _Keys, name: str) -> frozenset[str]:
+    """A new name with exactly the last values of an absent one has that one's distinct names."""
+    if name in history.features:
+        return history.distinct_names.get(name, frozenset())
+    name_sets = [
+        history.distinct_names.get(other, frozenset())
+        for other, group in history.features.items()
+        if other not in keys and group[0].describes(*keys[name])
+    ]
+    return frozenset.intersection(*name_sets) if name_sets else frozenset()
+
+
+def _find_predecessors(
+    history: SummaryHistory, keys: _Keys, distinct_names: Mapping[str, frozenset[str]]
+) -> dict[str, list[_Release]]:
+    """Return, for each name of a report, other names' summaries that may be of its column."""
+    candidates = [
+        (name, release)
+        for name, group in history.features.items()
+        for release in group
+        if release.summary.cells or release.summary.moments
+    ]
+    # A summary whose values the report still has is of that column, under any one column's names.
+    for name, key in keys.items():
+        aliases = {name}
+        for other, release in candidates:
+            is_alias = other not in keys and release.describes(*key)
+            if is_alias and aliases.isdisjoint(distinct_names.get(other, ())):
+                aliases.add(other)
+        candidates = [(k, x) for k, x in candidates if not (k in aliases and x.describes(*key))]
+    predecessors = {}
+    for name in keys:
+        if name in history.features:
+            names = distinct_names.get(name, frozenset())
+        else:  # it may have the earlier values of a name in the same report
+            names = _find_earlier_distinct_names(history, keys, name)
+        predecessors[name] = [x for k, x in candidates if k != name and k not in names]
+    return predecessors
 
 
 def _select_release(
@@ -157,7 +206,6 @@ def _select_release(
         else x
         for x in history.features.get(name, ())
     ]
-    releases += [x for x in history.former_features.get(name, ()) if x not in releases]
     similar = [x for x in releases if _is_similar(x, fingerprint, len(values), minimum)]
     reusable = [x for x in similar if x.policy_limits == limits]
     release = next((x for x in reusable if x.edges == edges), None)
@@ -169,14 +217,14 @@ def _select_release(
     # Further missing values change no bin, so this includes summaries with any example count.
     other_edges = {x.edges for x in releases + others if x.fingerprint == fingerprint} - {edges}
     cause = ""
-    if any(x.fingerprint and not x.fingerprint.digest for x in similar):
+    if any(x.is_legacy for x in similar):
         cause = (
             f"its summary from release 0.4.0 may differ by fewer than {minimum} values, so it "
             f"stays until {minimum} more change"
         )
     elif any(not x.describes(fingerprint, len(values)) for x in similar):
         cause = f"fewer than {minimum} of its values differ from those of an earlier summary"
-        if predecessors and not is_identifying:
+        if predecessors and not (is_identifying or reusable):
             cause += "; if that is another feature, report both together"
     elif not release and any(_has_small_bin(values, x, edges, minimum) for x in other_edges):
         cause = f"its bin edges and an earlier summary's give a bin of under {minimum} examples"
@@ -192,7 +240,8 @@ def _select_release(
         logger.warning("feature %r is %s: %s", name, "not updated" if release else "omitted", cause)
     if not release:
         return ()
-    return (release, *(x for x in releases if x is not release))[:MAX_SUMMARY_COUNT]
+    releases = [release, *(x for x in releases if x is not release)]
+    return tuple(x for i, x in enumerate(releases) if i < MAX_SUMMARY_COUNT or x.is_legacy)
 
 
 def _create_release(

@@ -1,0 +1,36 @@
+# A flag that returned to an earlier name revealed one value
+
+**Found by** an independent test of the data check, by a model. Each sequence sent two counts of one column that differ by 1:
+
+- `hiv` = 40, `hiv_status` = 55, `hiv` = 56
+- `hiv` = 40; `smoker` = 40; `smoker` = 40 and `copd` = 41; `hiv` = 41
+- 40 from this release, 70 after a return to release 0.4.0, and 71 after the second upgrade
+
+**Cause.** Only a name without a history was compared with other names. A name with equal counts [took over](bug-statistics-under-another-name.md)
+another's summaries, and preferred them to its own. `statistics.json` was ignored once the new history existed.
+
+**Fix.** One rule replaces the takeover and `former_features`. A summary stays under the name with which it was sent, and only that name sends it again.
+A new summary is compared with all others, except those that the reports show to be of another column:
+
+- Both names were in one report, with different values. That does not count for a name's first summary, which may have the other's earlier values.
+  A new name with exactly the last values of an absent one inherits those facts, but no summary.
+- Another column of this report still has exactly that summary's values. One column does not account for two names that are known to be distinct.
+
+Every report imports the summaries of `statistics.json` that the history lacks. They do not count towards the limit of 32, or they would be imported again.
+
+**Cost.** Omitted features in 10 tables of 14 flags with 10% to 50% positives, over 6 reports. Except in the first case, there are always 300 rows, and 3 flags are corrected each time.
+
+| Reports | Before | Without the inheritance | Now |
+|---|---|---|---|
+| Growing table, corrected table, or subsets after one whole report | 0 | 0 | 0 |
+| Two halves of the flags, never together | 120 of 420 | 138 | 133 |
+| One flag renamed each time | 20 of 840 | 76 | 19 |
+| All renamed once, while 3 are corrected | 102 of 840 | 274 | 97 |
+
+A report of 60 features with 3,000 values and about 10 earlier reports took 0.49 to 0.57 CPU seconds, against 0.54 to 0.59, on a loaded machine.
+
+**Still open.** Counts cannot identify a column. If an unrelated flag has exactly the old counts of a renamed one, or a name moves to another column that it was reported with,
+the renamed flag's change is sent. Omitting it would also omit every flag that is added beside an unchanged one with similar counts. Comparing rows fails once they are reordered.
+Release 0.4.0 keeps only its last summary of a name, and reads no later history.
+
+**Tests.** `tests/privacy/test_summary_history.py`. Its property test failed before for 91 of 100 seeds, by a small difference or a moved summary.

@@ -1,0 +1,109 @@
+"""No sequence of names and releases gives two counts of one column that differ by 1 to 10."""
+
+import json
+import random
+
+import numpy as np
+import pytest
+
+from blockfed.site.privacy.summary_history import (
+    HISTORY_FILE_NAME,
+    LEGACY_FILE_NAME,
+    MAX_SUMMARY_COUNT,
+    read_history,
+)
+from blockfed.site.statistics import prepare_report
+
+ROW_COUNT, MIN_CELL_COUNT = 600, 11
+COLUMN_NAMES = ["abc", "klm", "xyz"]  # each letter is a name of that column
+
+
+def find_column(name):
+    return next(index for index, names in enumerate(COLUMN_NAMES) if name in names)
+
+
+def report_flags(directory, counts):
+    """Return the sent counts of the positive examples."""
+    features = {
+        name: np.random.default_rng(find_column(name)).permutation(ROW_COUNT) < count
+        for name, count in counts.items()
+    }
+    prepared = prepare_report(directory, {"xray": ROW_COUNT}, features, None)
+    (directory / HISTORY_FILE_NAME).write_bytes(prepared.history.encode())
+    return {name: summary.cells["True"] for name, summary in prepared.report.features.items()}
+
+
+def write_legacy_flag(directory, count):
+    summary = {"cells": {"False": ROW_COUNT - count, "True": count}}
+    release = {"example_count": ROW_COUNT, "policy_limits": [11, 1], "summary": summary}
+    (directory / LEGACY_FILE_NAME).write_text(json.dumps({"features": {"a": release}}))
+
+
+@pytest.mark.parametrize(
+    ("reports", "expected"),
+    [
+        ([{"a": 40}, {"b": 55}, {"a": 56}], {}),
+        ([{"a": 40}, {"b": 40}, {"a": 41}, {"b": 55}, {"a": 56}], {}),
+        ([{"a": 40}, {"k": 40}, {"k": 40, "x": 41}, {"a": 41}], {"a": 40}),
+        ([{"a": 40}, {"b": 55}, {"a": 56, "b": 56}], {"b": 55}),
+        ([{"a": 40, "b": 40}, {"b": 55}, {"a": 56}], {}),
+        ([{"a": 40, "k": 70}, {"b": 41, "k": 40}], {"k": 40}),
+        ([{"a": 40}, {"k": 55}, {"a": 56, "k": 90}], {"a": 56, "k": 90}),
+        ([{"a": 40, "k": 55}, {"a": 56}], {"a": 56}),
+        ([{"a": 40, "k": 45}, {"b": 40, "k": 70}], {"b": 40, "k": 70}),
+        ([{"a": 40, "k": 55}, {"b": 40, "l": 55}, {"b": 56, "l": 90}], {"b": 56, "l": 90}),
+        ([{"a": 40}, {"k": 40}, {"k": 40, "b": 55}, {"a": 56}], {}),
+    ],
+)
+def test_summary_is_compared_with_each_that_may_be_of_its_column(tmp_path, reports, expected):
+    assert [report_flags(tmp_path, counts) for counts in reports][-1] == expected
+
+
+@pytest.mark.parametrize("seed", range(100))
+def test_renames_and_small_changes_reveal_no_small_difference(tmp_path, seed):
+    generator, counts, sent_counts = random.Random(seed), [42, 43, 44], [set(), set(), set()]
+    for _ in range(15):
+        report = {}
+        for index in generator.sample(range(3), generator.randint(1, 3)):
+            # Multiples of 3 keep the columns' counts unequal; see docs/data-quality.md.
+            counts[index] = max(
+                counts[index] + generator.choice([0, 0, 3, -3, 15, -12]), 21 + index
+            )
+            report[generator.choice(COLUMN_NAMES[index])] = counts[index]
+        previous_history = read_history(tmp_path)
+
+        for name, count in report_flags(tmp_path, report).items():
+            assert abs(count - report[name]) < MIN_CELL_COUNT
+            earlier_counts = sent_counts[find_column(name)]
+            assert not any(0 < abs(count - x) < MIN_CELL_COUNT for x in earlier_counts)
+            earlier_counts.add(count)
+
+        groups = read_history(tmp_path).features
+        assert all(x in groups[k] for k, group in previous_history.features.items() for x in group)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_table_with_constant_names_loses_no_feature(tmp_path, seed):
+    generator, names = random.Random(seed), ["a", "k", "x"]
+    for _ in range(10):
+        report = {name: generator.randint(30, 90) for name in names}
+
+        assert report_flags(tmp_path, report).keys() == report.keys()
+        names = generator.sample("akx", generator.randint(1, 3))
+
+
+def test_summary_of_release_040_between_two_upgrades_is_compared(tmp_path):
+    report_flags(tmp_path, {"a": 40})
+    write_legacy_flag(tmp_path, 70)
+
+    assert [report_flags(tmp_path, {"a": n})["a"] for n in (71, 41, 90, 72)] == [70, 40, 90, 70]
+
+
+def test_summary_of_release_040_is_imported_once(tmp_path):
+    write_legacy_flag(tmp_path, 20)
+
+    for index in range(MAX_SUMMARY_COUNT + 2):
+        report_flags(tmp_path, {"a": 20 + MIN_CELL_COUNT * index})
+
+    releases = read_history(tmp_path).features["a"]
+    assert [x.is_legacy for x in releases] == [False] * MAX_SUMMARY_COUNT + [True]
