@@ -7,6 +7,9 @@ It was repeated unchanged while `taskset` kept other work off those two cores. T
 |---|---|---|---|
 | d6c45a67 | **Failed.** All 6,552 updates counted. | 1 | 0 |
 | 5d76f160, repeated to keep the logs | **Failed.** All 5,832 updates counted. | 1 | 0 |
+| 0e3b7277, with both fixes below | Passed. All 8,472 updates counted. | 0 | 0 |
+
+One clean hour is weak evidence against a rate of one failover in an hour: that rate passes about one run in three.
 
 **Symptom.** In the second run, a follower took over 9 s after a commit, and the leader noticed that 1 s later. Neither logged anything before.
 
