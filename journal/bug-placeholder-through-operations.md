@@ -7,9 +7,10 @@
 | Program | State |
 |---|---|
 | Functional dropout or a constant scale between two layers; the whole batch as the argument; a frozen encoder with dropout | Open |
-| `forward_features` of a transformer with a class token, or its head in another block | Open |
-| A decoder's cache as an argument; LoRA in a block beside its base's | Open |
-| Private norms between shared layers | Fixed, unless the norms' block also reads data |
+| `forward_features` of a transformer with a class token, or its head or norms in another block | `AmbiguousTrainingError` |
+| Transformers' `DynamicCache` as an argument | Fixed: the result is that of `use_cache=False` |
+| Another cache object; LoRA in a block beside its base's, whose scale is an operand | Open |
+| Private norms between shared layers | Fixed, unless the norms' block also reads data. BERT with private norms is still committed. |
 
 **Cause.** An activation is constant only if its autograd graph leads to recorded calls alone. The graph does not distinguish a random mask or a scalar from data, and a frozen layer has none.
 The parameters of any other block in that graph also counted as data.
@@ -17,6 +18,14 @@ The parameters of any other block in that graph also counted as data.
 **Fix of the private norms.** A block is no source of data if each of its calls was of a layer that read only observed activations. The graph then shows those activations' own sources.
 Under FSDP2 with sharded layers, the graph has gathered parameters, which belonged to no block and so counted as data; each now has its layer's block.
 Hooks also read tensor subclasses as plain tensors, because a slice of one row of MONAI's raised. A dtype whose values cannot be compared, such as `complex32`, counts as data instead of raising.
+
+**Fix of the class token.** A trained parameter outside the recorded calls turned off every check of its block. The graph of each argument without data now shows which parameters were its operands.
+If those are the only such parameters, and the modality's layers read only constants, `submit` raises. It cannot omit the block, because learned queries that pool data after the last layer look the same.
+So a ViT in these layouts needs the count 0 in a round without its modality, also after rounds with data. The ViTs of timm and MONAI raised in each round of placeholders, and in none with data.
+wav2vec 2.0 in two blocks is still committed. FSDP2's gathered operands are not matched.
+
+**Fix of the cache.** A `DynamicCache` whose length after a call equals the call's positions holds nothing that the other arguments lack, so it is not read. A longer one has a prefix, and stays data.
+That closed Llama with frozen embeddings and a constant text. With trained embeddings in their own block and an attention mask, Llama, GPT-2 and Qwen2 are still committed after empty reports, with or without a cache. The cause was not examined.
 
 ## A trace was built and removed
 

@@ -16,7 +16,6 @@ from tests.torch_adapter.test_placeholder_layouts import (
     ENCODINGS,
     PathEncoder,
     TextEncoder,
-    TokenEncoder,
     convert_to_tokens,
 )
 
@@ -51,14 +50,6 @@ def test_placeholder_in_a_whole_batch_is_left_out_after_frozen_dropout(create_si
     assert_placeholders_are_omitted(site, lambda *x: ENCODINGS["dictionary"](encoder, *x), [4] * 3)
 
 
-@expect_failure("a parameter outside the recorded calls may have been applied to data")
-@pytest.mark.parametrize("row_count", [1, 4])
-def test_placeholder_beside_a_class_token_is_left_out(create_site, row_count):  # noqa: F811
-    site = create_site(encoder := TokenEncoder())
-
-    assert_placeholders_are_omitted(site, lambda x, _: encoder.compute_features(x), [row_count] * 3)
-
-
 @expect_failure("the layers of a block that has read data are not recorded")
 @pytest.mark.parametrize("row_count", [1, 4])
 def test_placeholder_through_a_layer_of_another_block_is_left_out(create_site, row_count):  # noqa: F811
@@ -82,7 +73,7 @@ def test_empty_text_is_left_out_after_a_table_that_is_called_alone(create_site, 
     assert_placeholders_are_omitted(create_site(layers), encode, [row_count] * 3)
 
 
-@expect_failure("an argument that is no tensor, such as a decoder's cache, may be data")
+@expect_failure("an argument that is no tensor, such as a program's own cache, may be data")
 def test_placeholder_beside_a_cache_object_is_left_out(create_site):  # noqa: F811
     site = create_site(encoder := Encoder(0))
     encoder.forward = lambda rows, cache: 2 * Encoder.forward(encoder, rows)

@@ -8,6 +8,7 @@ from torch import nn
 from torch.nn import functional
 from torch.overrides import has_torch_function
 
+from blockfed.torch import AmbiguousTrainingError
 from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.models import observe_round, select_blocks
 from tests.torch_adapter.test_layer_inputs import (
@@ -207,6 +208,58 @@ def test_parameter_outside_a_call_is_declared_with_data(create_site, row_count):
 
     assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
     assert site.declare_blocks(encode_with_matrix, batches) == ALL_BLOCKS
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+@pytest.mark.parametrize("name", PLACEHOLDERS)
+def test_placeholder_beside_a_class_token_is_ambiguous(create_site, name, row_count):  # noqa: F811
+    site = create_site(encoder := TokenEncoder())
+    batches = [PLACEHOLDERS[name].repeat(row_count, 1)] * 3
+
+    def encode(rows, _):
+        return encoder.compute_features(rows)
+
+    for _ in range(2):  # before and after a round with data
+        with pytest.raises(AmbiguousTrainingError, match="the count 0") as error:
+            site.declare_blocks(encode, batches)
+        assert "xray" in error.value.blocks
+        assert site.declare_blocks(encode, [*batches, torch.randn(1, 8)]) == ALL_BLOCKS
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+def test_queries_that_pool_data_after_the_last_layer_are_not_omitted(create_site, row_count):  # noqa: F811
+    site = create_site(encoder := TokenEncoder())
+
+    def encode(side_rows, _):
+        tiles = torch.randn(row_count, 5, 8)
+        weights = (tiles @ encoder.compute_features(side_rows)[..., None]).softmax(1)
+        site.head.forward = lambda outputs: outputs + (weights * tiles).sum(1)
+        return torch.zeros(row_count, 8)
+
+    assert "xray" in site.declare_blocks(encode, generate_batches([row_count] * 3))
+    with pytest.raises(AmbiguousTrainingError, match="'xray'"):
+        site.declare_blocks(encode, [torch.zeros(row_count, 8)] * 3)
+
+
+@pytest.mark.parametrize("row_count", [1, 4])
+@pytest.mark.parametrize("has_prefix", [False, True])
+def test_decoder_cache_is_data_only_with_earlier_positions(create_site, has_prefix, row_count):  # noqa: F811
+    transformers = pytest.importorskip("transformers")
+    sizes = {"hidden_size": 8, "intermediate_size": 16, "num_attention_heads": 2}
+    config = transformers.LlamaConfig(**sizes, vocab_size=100, num_hidden_layers=2)
+    decoder = transformers.LlamaModel(config)
+    site = create_site(nn.ModuleList([decoder.layers, decoder.norm]))
+    decoder.embed_tokens.requires_grad_(False)
+
+    def encode(rows, _):
+        cache = transformers.DynamicCache(config=config)
+        for index in range(2 * has_prefix):
+            cache.update(*torch.randn(2, row_count, 2, 3, 4), index)
+        return decoder(convert_to_tokens(rows), None, None, cache).last_hidden_state.mean(1)
+
+    assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
+    expected = ALL_BLOCKS if has_prefix else {"other"}
+    assert site.declare_blocks(encode, [torch.zeros(row_count, 8)] * 3) == expected
 
 
 class BatchTensor(torch.Tensor):

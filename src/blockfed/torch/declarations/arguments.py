@@ -1,5 +1,6 @@
 """Predicates on the arguments and results of module calls."""
 
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -65,6 +66,24 @@ def describe_structure(value: Any) -> object:
         items = value.items() if isinstance(value, Mapping) else value
         return tuple(map(describe_structure, items))
     return value if isinstance(value, int | str) else type(value)
+
+
+def remove_output_caches(inputs: list[Any]) -> list[Any]:
+    """Omit a Transformers cache that, after a decoder's call, holds only that call's positions."""
+    cache_type = getattr(sys.modules.get("transformers.cache_utils"), "DynamicCache", None)
+    if not (inputs and is_readable(inputs[0]) and inputs[0].ndim > 1):
+        return inputs
+    position_count = inputs[0].shape[1]
+    return [
+        x for x in inputs if type(x) is not cache_type or _get_cache_length(x) != position_count
+    ]
+
+
+def _get_cache_length(cache: Any) -> int | None:
+    try:
+        return int(cache.get_seq_length())
+    except Exception:  # a layer type without a length must not fail the forward pass
+        return None
 
 
 def flatten_values(value: Any) -> Iterator[Any]:

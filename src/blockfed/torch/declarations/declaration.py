@@ -156,9 +156,11 @@ class BlockSelector:
                 log(logging.INFO, "block %s is declared with its buffers only", block)
                 buffer_only_blocks.append(block)
         # Once a block has trained on data, a round without any does not contradict its count,
-        # so it was excluded above instead.
+        # so it was excluded above instead, unless a parameter outside its calls may have met data.
         new_blocks = counts.keys() - explicit_blocks - self._confirmed_blocks
-        reasons |= {x: text for x in new_blocks if (text := evidence.find_ambiguity(x, counts[x]))}
+        for block in counts.keys() - explicit_blocks:
+            if reason := evidence.find_ambiguity(block, counts[block], block not in new_blocks):
+                reasons[block] = reason
         if reasons:
             raise AmbiguousTrainingError(reasons)
         if not 0 < self._gradient_log.step_count < MIN_STEPS_WITHOUT_GRADIENT:

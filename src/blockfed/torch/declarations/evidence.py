@@ -100,10 +100,17 @@ class RoundEvidence:
                 return f"{name!r}, which reads its input, had no gradient"
         return None
 
-    def find_fixed_modality(self, block: str, example_count: int) -> str | None:
-        """Describe a modality of `block` whose layers read a fixed input and no other."""
+    def find_fixed_modality(
+        self, block: str, example_count: int, allows_operands: bool = False
+    ) -> str | None:
+        """Describe a modality of `block` whose layers read a fixed input and no other.
+
+        With `allows_operands`, a parameter outside the calls may have entered their arguments.
+        That is no proof: a class token looks like queries that pool data after the last layer.
+        """
         evidence, shared_blocks = self._select_evidence(block), self._binding.shared_blocks
         log = evidence._input_log
+        operand_ids = log.layer_inputs.operand_ids if allows_operands else ()
         for modality in self._modalities[block]:
             blocks = set(self._list_modality_blocks(modality))
             if evidence is not self and any(
@@ -111,15 +118,16 @@ class RoundEvidence:
             ):
                 continue  # the module selected the input, and may have had data in another batch
             if log.layer_inputs.has_only_fixed_inputs(blocks, example_count) and all(
-                map(evidence._is_recorded, blocks & shared_blocks)
+                evidence._is_recorded(name, operand_ids) for name in blocks & shared_blocks
             ):
                 return f"no layer of the modality {modality!r} read an input that varied"
         return None
 
-    def find_ambiguity(self, block: str, example_count: int) -> str | None:
-        if reason := self._find_indirect_sign(block):
+    def find_ambiguity(self, block: str, example_count: int, is_confirmed: bool) -> str | None:
+        """`is_confirmed` is true if `block` trained without ambiguity in an earlier round."""
+        if not is_confirmed and (reason := self._find_indirect_sign(block)):
             return reason
-        reason = self.find_fixed_modality(block, example_count)
+        reason = self.find_fixed_modality(block, example_count, allows_operands=True)
         return reason and f"changed although {reason}"
 
     def _find_indirect_sign(self, block: str) -> str | None:
@@ -274,10 +282,11 @@ class RoundEvidence:
                 return modality
         return None
 
-    def _is_recorded(self, block: str) -> bool:
-        """Return whether each trained parameter of `block` is in a module with recorded calls."""
+    def _is_recorded(self, block: str, operand_ids: Collection[int] = ()) -> bool:
+        """Return whether each trained parameter is in a called module or in `operand_ids`."""
         modules = self._input_log.blocks[block].modules.values()
         ids = {id(parameter) for module in modules for parameter in module.parameters()}
+        ids.update(operand_ids)
         names, tensors = self.classifier.list_parameters(block), self._binding.tensors
         other_names = (name for name in names if id(tensors[name]) not in ids)
         return self._input_log.is_complete(block) and not self.classifier.has_trained(other_names)

@@ -31,6 +31,7 @@ from blockfed.torch.declarations.arguments import (
     is_data,
     is_readable,
     is_uniform,
+    remove_output_caches,
 )
 from blockfed.torch.declarations.calls import observe_calls, replay_call
 from blockfed.torch.declarations.data_flow import DataFlow
@@ -334,7 +335,7 @@ class InputLog:
             and log.is_in_constant_call(calls.name, self._paths[_get_key(calls.active_module)])
         ):
             return  # a checkpoint's recomputation, whose inputs may have passed through dropout
-        call = calls.name, path, module, list(flatten_values(arguments))
+        call = calls.name, path, module, remove_output_caches(list(flatten_values(arguments)))
         outputs = list(flatten_values(output))
         if is_layer(module):
             log.record_layer(*call, outputs)

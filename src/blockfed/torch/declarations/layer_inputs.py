@@ -19,6 +19,7 @@ from torch.utils.weak import WeakIdKeyDictionary
 
 from blockfed.torch.declarations.arguments import collapse_axes, is_blank, is_readable, is_uniform
 from blockfed.torch.declarations.observed_graph import (
+    find_operand_parameters,
     find_origins,
     has_origin,
     has_unobserved_input,
@@ -71,6 +72,8 @@ class LayerInputs:
         self._sources: dict[str, set[str | None]] = defaultdict(set)
         # By called block: whether each call was of a layer that read only observed activations.
         self._is_intermediate: dict[str, bool] = {}
+        # Of this rank's parameters that were operands of an argument without data.
+        self.operand_ids: set[int] = set()
         self._first_values: dict[ArgumentKey, tuple[object, int]] = {}  # a digest, and its step
         self._varied_keys: set[ArgumentKey] = set()
         self._traced_paths: set[tuple[str, int]] = set()  # with the count of `varied_blocks`
@@ -154,6 +157,7 @@ class LayerInputs:
             self._is_intermediate[block] = (
                 is_layer(module) and has_only_activations and not has_unobserved_input(inputs)
             )
+        self.operand_ids |= self._owners.keys() & map(id, find_operand_parameters(inputs))
         mark_observed(outputs, [])
         self._has_noise |= has_varied_output
         trace_key = path, len(self.varied_blocks)

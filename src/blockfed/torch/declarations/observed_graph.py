@@ -46,6 +46,20 @@ def has_unobserved_input(values: Iterable[Any]) -> bool:
     return False
 
 
+def find_operand_parameters(values: Iterable[Any]) -> Iterator[nn.Parameter]:
+    """Yield the parameters that entered `values` outside the recorded calls, as a token does."""
+    nodes = list_nodes(values)
+    seen_nodes = set(nodes)
+    for node in nodes:
+        if isinstance(variable := getattr(node, "variable", None), nn.Parameter):
+            yield variable
+        if (input_nodes := node.metadata.get(METADATA_KEY)) is None:
+            input_nodes = [x for x, _ in node.next_functions]
+        new_nodes = set(input_nodes) - seen_nodes - {None}
+        seen_nodes |= new_nodes
+        nodes += new_nodes
+
+
 def has_origin(value: Any) -> bool:
     return next(find_origins(value), None) is not None
 
