@@ -10,7 +10,15 @@
 **Cause.** [The leader resigned](bug-unreachable-leader.md) only if no request arrived. One site's polls, or the followers' pooled connections, hid the fault.
 
 **Fix.** A follower's reply to the periodic probe says whether a site has asked it for a relay within 60 s. Only then does the leader have the followers open TCP connections.
-If none can connect to it for 12 s, it names a successor that has connections to and from a majority. That one gets its votes, and a follower can connect to it, so it does not resign in turn.
+If none can connect to it for 12 s, it names a successor that has connections to and from a majority. A follower can connect to that one, so it does not resign in turn.
+
+## A regression of the first fix
+
+A second independent test, by a model, added a fault: one follower's disk was full, or only the leader reached the mask service. A leader that committed for three of four sites resigned, and then nothing committed.
+The successor could not call it to return the term. Where pooled connections remained, it could, and the two rules alternated: 6 terms in 170 s.
+
+Now a follower counts, as the successor or in its majority, only if its status has no fault, and it reaches the mask service and each worker group that the leader reaches (`rounds/successors.py`).
+These are the existing probes. They start after the 12 s, and repeat until a successor exists. Otherwise the leader stays, as in 0.4.0.
 
 ## Options rejected on paper
 
@@ -23,5 +31,7 @@ If none can connect to it for 12 s, it names a successor that has connections to
 Followers with 0.4.0 do not take part, so the rule needs an upgraded majority besides the leader.
 
 **Limit.** A forwarder that accepts connections, but does not pass them on, passes this probe. Only the earlier rule, of no request at all, detects it.
+Any alert, even of a slow disk, excludes a follower. The rule also finds no successor among five replicas if each follower cannot connect to the next, because it requires both directions.
+A fault that begins after the transfer does not return the term.
 
-**Test.** `tests/deterministic/test_connection_probes.py` and `tests/transport/test_port_probe.py`. Both original cases pass on real processes.
+**Test.** `tests/deterministic/test_connection_probes.py` and `tests/transport/test_port_probe.py`. Both original cases, and the three of the regression, pass on real processes. `tests/known_issues/test_successors.py` has the one-way links.

@@ -1,14 +1,16 @@
-# Replicas that reached no majority of voters resigned in turn
+# Replicas that reach no majority of voters resign in turn (open)
 
 **Found by** a model's reading of `state/votes.py` in an independent test of the core, and reproduced in the deterministic simulation.
 
 **Symptom.** Of five replicas, four reached only the fifth, while etcd worked. With each follower as the fifth, two commits took 110, 141, 170 and over 400 s, and 3 to 13 terms.
 
-**Cause.** The leader resigned [without a successor](bug-resignations-in-turn.md), and a failing term outlasts the 30 s for which a former leader defers.
+**Cause.** The leader resigns [without a successor](bug-resignations-in-turn.md), and a failing term outlasts the 30 s for which a former leader defers.
 
-**Fix.** A replica's reply to the periodic probe says whether a majority answers its own probes. The leader names one that does. The same four cases take 50 or 51 s, and one term.
-Asking the followers at the resignation would have delayed it by the timeout of those that are unreachable.
+**Attempt, undone.** In commit d6e2afeb, a replica's reply to the periodic probe said whether a majority answered its own probes, and the leader named one that did. The same four cases took 50 or 51 s, and one term.
 
-**Cost.** None measured. Followers with 0.4.0 do not report it, so the election is then open.
+An independent test on real processes then filled one of three replicas' disks and closed another's port for its peers. Only the latter could commit, but no leader could call it, so it was never a candidate.
+The other two answered each other's probes, and named each other every 24 s: 9 terms and no commit in 200 s. The open election commits after 32 s. A permanent stall is worse than a slow recovery.
 
-**Test.** `test_only_follower_that_reaches_a_majority_of_voters_leads_the_next_term`.
+**Not tried.** Hold an open election if a voter declined, or if the term came from a transfer and committed nothing.
+
+**Test.** `tests/known_issues/test_successors.py`.

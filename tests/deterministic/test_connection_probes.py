@@ -1,6 +1,7 @@
 """A leader is replaced if a site needs a relay and no follower can connect to it."""
 
 import asyncio
+import math
 
 import pytest
 
@@ -103,3 +104,27 @@ def test_leader_keeps_its_term_while_a_site_needs_a_relay(case):
         open_port()
 
     run_scenario(scenario)
+
+
+@pytest.mark.parametrize("fault", ["full_disk", "mask_service", "workers"])
+def test_leader_keeps_its_term_until_the_followers_could_commit(fault):
+    async def scenario(simulation):
+        leader, followers, sites, epoch = await start_term(simulation)
+        cluster = simulation.cluster
+        targets = {"mask_service": cluster.mask_nodes, "workers": cluster.workers}.get(fault, [])
+        links = [(follower, target) for follower in followers for target in targets]
+        cluster.fabric.blocked_until.update(dict.fromkeys(links, math.inf))
+        if fault == "full_disk":
+            followers[0].disk.full_until = math.inf
+        open_port = close_port(simulation, leader, followers + sites[-1:])
+
+        await asyncio.sleep(90)
+
+        assert cluster.find_leader() is leader
+        assert get_epoch(simulation) == epoch
+        cluster.fabric.blocked_until.clear()
+        followers[0].disk.full_until = 0
+        await simulation.wait_until(lambda: cluster.find_leader() in followers, "a follower leads")
+        open_port()
+
+    run_scenario(scenario, is_masked=fault == "mask_service")

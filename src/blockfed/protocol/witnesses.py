@@ -63,10 +63,8 @@ class WitnessReport(Record):
 
 
 class WitnessReply(Record):
-    """Its fields exist from protocol version 5, and are set only for a replica."""
-
-    is_relaying: Annotated[bool, OMIT_IF_EMPTY] = False  # a site has recently asked for a relay
-    reaches_majority: Annotated[bool, OMIT_IF_EMPTY] = False  # of the replicas, with itself
+    # From protocol version 5: a site has recently asked this replica for a relay.
+    is_relaying: Annotated[bool, OMIT_IF_EMPTY] = False
 
 
 class LossAcceptance(Record):

@@ -4,7 +4,7 @@ A leader gives up its term in these cases:
 
 - Nobody can connect to the leader, or it reaches no majority of voters: It resigns after 12 s.
 - A site needs a relay, and no follower can open a connection to the leader for 12 s: A follower
-  that is connected to a majority succeeds it.
+  succeeds it, if a connected majority is healthy and reaches the workers and the mask service.
 - The leader's disk blocks: Rounds continue. It resigns after 30 s, if a majority is healthy.
   `authority rotate` needs every replica's disk.
 - Only followers reach an accumulator or a persisted chunk: The leader makes such a follower its
@@ -55,11 +55,12 @@ from blockfed.server.coordinator.recovery.restore import load_restore_point
 from blockfed.server.coordinator.recovery.version_loss import LossGuard, MemberRemover, VersionLoss
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
+from blockfed.server.coordinator.rounds.successors import list_eligible_followers
 from blockfed.server.coordinator.scheduler import RoundScheduler
 from blockfed.server.coordinator.state.history import VersionHistory
 from blockfed.server.coordinator.state.initial_state import write_initial_state
 from blockfed.server.coordinator.state.state_store import StateStore
-from blockfed.server.coordinator.state.votes import UnreachableMajorityError, collect_votes
+from blockfed.server.coordinator.state.votes import collect_votes
 from blockfed.server.coordinator.workers.worker_probes import WorkerProber
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.mask_client import MaskClient
@@ -235,15 +236,15 @@ class Coordinator:
                     leadership.keep_alive(),
                     self._run_term(leadership),
                     self.reachability.end_unreachable_term(),
-                    self.connection_prober.transfer_unreachable_term(),
+                    self.connection_prober.transfer_unreachable_term(
+                        lambda: list_eligible_followers(self.context)
+                    ),
                     end_blocked_term(disk, self._network, self._replicas),
                 )
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
                 if isinstance(error, LeadershipTransferError):
                     successor = error.successor
-                elif isinstance(error, UnreachableMajorityError):
-                    successor = self.reachability.select_successor()
                 # etcd may be electing its own leader. This replica still holds the leader key, so
                 # it starts the next term at once; the others would wait for the leader timeout.
                 if isinstance(error, StoreUnavailableError) and not self._has_term_started:

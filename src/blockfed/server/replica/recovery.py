@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from blockfed.concurrency import run_all
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Address, Network, Peer, Role, Router
+from blockfed.protocol.rpc import Address, Network, Peer, Router
 from blockfed.protocol.witnesses import (
     ACCEPT_LOSS,
     REPORT_ATTESTATION,
@@ -27,12 +27,7 @@ def add_recovery_routes(
 ) -> None:
     async def record_report(peer: Peer, report: WitnessReport) -> WitnessReply:
         witnesses.record_report(peer, report.attestation)
-        if peer.role is not Role.REPLICA:
-            return WitnessReply()
-        return WitnessReply(
-            is_relaying=coordinator.connection_prober.is_relaying,
-            reaches_majority=coordinator.reachability.reaches_majority,
-        )
+        return WitnessReply(is_relaying=coordinator.connection_prober.is_relaying)
 
     async def accept_loss(peer: Peer, request: LossAcceptance) -> RecoveryStatus:
         coordinator.accept_loss(peer, request.highest_number)  # may refuse the number

@@ -248,22 +248,23 @@ async def run_mask_hints(context: LeaderContext, node: Address) -> NoReturn:
             sent_digests.update(envelopes)
 
 
+async def can_reach_mask_service(context: LeaderContext, replica: Address, node_count: int) -> bool:
+    timeout = TIMEOUT_SECONDS * (node_count + 1)
+    with contextlib.suppress(RequestError):
+        await context.network.call(replica, GET_MASK_LIMITS, Empty(), timeout)
+        return True
+    return False
+
+
 async def monitor_mask_service(context: LeaderContext, masks: MaskClient) -> NoReturn:
     """End the term if this replica cannot reach the mask service, but another one can."""
-
-    async def has_access(replica: Address) -> bool:
-        timeout = TIMEOUT_SECONDS * (len(masks.nodes) + 1)
-        with contextlib.suppress(RequestError):
-            await context.network.call(replica, GET_MASK_LIMITS, Empty(), timeout)
-            return True
-        return False
-
     others = [replica for replica in context.replicas if replica.node != context.leadership.replica]
     while True:
         await asyncio.sleep(MONITOR_INTERVAL_SECONDS)
         if not masks.is_unavailable:
             continue
-        results = zip(others, await run_all(map(has_access, others)), strict=True)
+        probes = (can_reach_mask_service(context, replica, len(masks.nodes)) for replica in others)
+        results = zip(others, await run_all(probes), strict=True)
         if follower := select_follower([replica.node for replica, result in results if result]):
             try:
                 await masks.fetch_limits()  # the service may have returned in the meantime

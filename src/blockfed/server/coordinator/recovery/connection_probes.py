@@ -7,7 +7,7 @@ the kernel accepts for a process that is overloaded or at its file limit, until 
 import asyncio
 import contextlib
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
@@ -80,23 +80,34 @@ class ConnectionProber:
         results = zip(names, await run_all(map(self._can_connect, names)), strict=True)
         return ConnectionReport(connected_names=tuple(name for name, result in results if result))
 
-    async def transfer_unreachable_term(self) -> NoReturn:
+    async def transfer_unreachable_term(
+        self, list_eligible_followers: Callable[[], Awaitable[list[str]]]
+    ) -> NoReturn:
+        """Count only eligible followers, because a successor could not return the term."""
         while True:
             await self._relay_reported.wait()
             failing_since = get_monotonic_time()
-            while (successor := await self._find_successor()) and (
+            eligible_names: list[str] = []
+            while self._select_successor(reports := await self._request_reports()) and (
                 self._backlogged_at < failing_since
             ):
-                if get_monotonic_time() - failing_since > MAX_FAILURE_SECONDS:
+                if successor := self._select_successor(
+                    {name: report for name, report in reports.items() if name in eligible_names}
+                ):
                     message = (
                         "a site needs a relay, and no follower has connected to this one for "
                         f"{MAX_FAILURE_SECONDS} s; a majority connects to {successor}"
                     )
                     raise LeadershipTransferError(message, successor)
                 await asyncio.sleep(1)
+                if get_monotonic_time() - failing_since > MAX_FAILURE_SECONDS:
+                    eligible_names = await list_eligible_followers()
             await asyncio.sleep(CONNECT_TIMEOUT_SECONDS)
 
-    async def _find_successor(self) -> str | None:
+    def _select_successor(self, reports: Mapping[str, ConnectionReport]) -> str | None:
+        return select_successor(self._name, reports, len(self._peers) + 1)
+
+    async def _request_reports(self) -> dict[str, ConnectionReport]:
         reports: dict[str, ConnectionReport] = {}
 
         async def request_report(address: Address) -> None:
@@ -106,7 +117,7 @@ class ConnectionProber:
                 )
 
         await run_all(map(request_report, self._peers.values()))
-        return select_successor(self._name, reports, len(self._peers) + 1)
+        return reports
 
     async def _can_connect(self, name: str) -> bool:
         return await self._network.probe_port(self._peers[name], CONNECT_TIMEOUT_SECONDS)

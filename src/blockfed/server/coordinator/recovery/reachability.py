@@ -1,6 +1,7 @@
 """Detects that nobody can connect to this replica, although its own calls and etcd work."""
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable, Sequence
 from typing import NoReturn
@@ -8,8 +9,7 @@ from typing import NoReturn
 from blockfed.concurrency import Signal, get_monotonic_time, run_all
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address, Network, Peer, Role
-from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReply, WitnessReport
-from blockfed.server.coordinator.workers.worker_probes import select_follower
+from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
 from blockfed.server.metadata.leadership import LeadershipLostError
 
 PROBE_INTERVAL_SECONDS = 2
@@ -31,16 +31,7 @@ class Reachability:
         self._requested_at = -math.inf  # the last incoming request
         self._answered_at = -math.inf  # by a peer
         self._silent_since = math.inf  # from the first such answer after the last incoming request
-        self._replies: dict[str, WitnessReply] = {}  # by peer, unless its last probe failed
         self._changed = Signal()
-
-    @property
-    def reaches_majority(self) -> bool:
-        return len(self._replies) + 1 > (len(self._peers) + 1) // 2
-
-    def select_successor(self) -> str | None:
-        """Return a peer whose probes a majority answers."""
-        return select_follower([n for n, reply in self._replies.items() if reply.reaches_majority])
 
     def record_request(self, peer: Peer) -> None:
         """Other roles do not count: a monitor or an operator may run on this machine."""
@@ -69,14 +60,10 @@ class Reachability:
     async def _probe_peer(self, address: Address) -> NoReturn:
         while True:
             await asyncio.sleep(PROBE_INTERVAL_SECONDS)
-            try:
+            with contextlib.suppress(RequestError):
                 reply = await self._network.call(
                     address, REPORT_ATTESTATION, WitnessReport(), PROBE_INTERVAL_SECONDS
                 )
-            except RequestError:
-                self._replies.pop(address.node, None)
-            else:
-                self._replies[address.node] = reply
                 self._record_answer()
                 if reply.is_relaying:
                     self.on_peer_relay()

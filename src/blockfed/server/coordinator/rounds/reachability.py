@@ -36,10 +36,17 @@ async def monitor_silent_groups(context: LeaderContext) -> NoReturn:
         context.scheduler_signal.notify()
 
 
-async def _find_better_follower(context: LeaderContext) -> str | None:
-    groups = context.list_known_groups()
+async def probe_groups(context: LeaderContext) -> tuple[set[str], dict[str, set[str]]]:
+    """Return the names of the groups that the leader reaches, and those of each follower."""
+    if not (groups := context.list_known_groups()):
+        return set(), {}
     workers = tuple(w for group in groups for w in context.build_worker_probe(group).workers)
     probe = context.build_worker_probe(groups[0]).replace(workers=workers, last_batch_ids={})
     followers = await context.prober.list_reached_groups(probe)
     own_names = {g.name for g in context.groups.values() if g.pool.list_responsive_members()}
+    return own_names, followers
+
+
+async def _find_better_follower(context: LeaderContext) -> str | None:
+    own_names, followers = await probe_groups(context)
     return select_follower([follower for follower, names in followers.items() if names > own_names])

@@ -19,10 +19,6 @@ class UnreachableVoterError(RequestError):
     """No majority voted, and a replica did not answer. Another leader may reach it."""
 
 
-class UnreachableMajorityError(LeadershipLostError):
-    """The term ends because votes keep raising `UnreachableVoterError`."""
-
-
 class VoteMonitor:
     def __init__(self) -> None:
         self._failing_since = math.inf
@@ -36,7 +32,7 @@ class VoteMonitor:
         except UnreachableVoterError as error:
             self._failing_since = min(failing_since, now := get_monotonic_time())
             if now - self._failing_since > MAX_FAILURE_SECONDS:
-                raise UnreachableMajorityError(
+                raise LeadershipLostError(
                     f"{error.detail}; another replica may reach them"
                 ) from None
             raise
