@@ -28,3 +28,13 @@ SegResNet, BERT, Llama, a packed LSTM, checkpointing, TorchScript and `torch.com
 
 **Cost.** CPU time of a step with 256 patients and 61 small layers, alternately on a loaded machine: 195, 166 and 205 ms against
 226, 178 and 160 ms in 0.4.0. A batch that fails once, as for lack of memory, makes that trainer use the slower fallback from then on.
+
+## Two models that were refused at the trainer's creation
+
+**Found by** a later independent test of private training, by a model.
+
+- An instance norm in `model.frozen_statistics` raised `PolicyError`, because the trainer is created before the loop sets evaluation mode.
+  Its mode is now checked only before each step's charge. Batch norm is still checked at the creation too, as in 0.4.0.
+- A custom layer with a `torch.jit.script` function raised `PickleError` when Opacus copied it. That error now selects the fallback.
+
+**Tests.** The last two of `tests/privacy/test_dp_layers.py`; both failed before.

@@ -34,3 +34,22 @@ the renamed flag's change is sent. Omitting it would also omit every flag that i
 Release 0.4.0 keeps only its last summary of a name, and reads no later history.
 
 **Tests.** `tests/privacy/test_summary_history.py`. Its property test failed before for 91 of 100 seeds, by a small difference or a moved summary.
+
+## Equal counts, copies and a return to release 0.4.0
+
+**Found by** a later independent test of the data check, by a model. The first two were regressions from the rule above.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Two equal columns of a growing table were omitted in each later report. | A copy was distinct from no column. | A known name is not compared with a name that has other values in the same report. In 8 tables with 12 monthly reports of 40 further rows, 0 instead of 38 summaries of the two copies are omitted. |
+| `smoker` = 41 and `hiv` = 40, then `SMOKER` = 41 and `HIV` = 41, sent 41. | Both new names inherited the distinct names of `smoker`. | Only a name whose values are unique in its report inherits. Both are now omitted. |
+| This release reported 300 ages and release 0.4.0 then 301, so the means gave one age. | `statistics.json` was never updated. | Each report also writes each name's last summary there, after the history. That costs one more durable write. |
+
+**Not chosen.** Storing the distinct names of copies: a new name would inherit them, and `{a: 40, b: 40, k: 41}` followed by `{c: 41}` would send 41.
+So a copy that is later reported without a similar column can be omitted until both are reported together.
+
+**Still open.** If the second report has only `HIV` = 41, it is sent: its counts are exactly those of a renamed `smoker`. Only removing the inheritance would prevent that,
+which was measured above at about three to four times the omissions after a rename. After a return, release 0.4.0 applies only its own rule, which compares row counts.
+
+**Tests.** The last three sequences of `test_summary_is_compared_with_each_that_may_be_of_its_column`, of which two failed before, `test_release_040_can_read_the_last_summary`,
+and the expected failure `test_renamed_flag_with_the_counts_of_an_absent_one_reveals_no_value`.

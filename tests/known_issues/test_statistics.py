@@ -48,6 +48,17 @@ def test_renamed_flag_beside_one_with_its_old_counts_reveals_no_value(tmp_path):
     assert "hiv_status" not in report.features
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_renamed_flag_with_the_counts_of_an_absent_one_reveals_no_value(tmp_path):
+    indexes = np.arange(200)
+    features = {"hiv": indexes < 40, "smoker": np.roll(indexes < 41, 20)}
+    first = prepare_report(tmp_path, {"xray": 200}, features, None)
+    write_record(tmp_path / HISTORY_FILE_NAME, first.history)
+
+    report = prepare_report(tmp_path, {"xray": 200}, {"HIV": indexes < 41}, None).report
+    assert "HIV" not in report.features
+
+
 @pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="docs/known-issues.md")
 @pytest.mark.parametrize("rare_index", [0, 100])
 def test_one_label_may_equal_a_heading(tmp_path, rare_index):

@@ -214,3 +214,34 @@ def test_frozen_layer_with_changing_buffers_needs_evaluation_mode(directory, cre
 
     layer.eval()
     assert create_trainer(model, directory, patients).take_step()
+
+
+def test_instance_norm_may_enter_evaluation_mode_after_the_trainer_is_created(directory):
+    layer = nn.InstanceNorm1d(2, track_running_stats=True)
+    model = nn.Sequential(layer, nn.Flatten(), nn.Linear(8, 1))
+    trainer = create_trainer(model, directory, torch.randn(7, 2, 4))
+
+    layer.eval()  # as a loop does for model.frozen_statistics
+
+    assert trainer.take_step()
+
+
+def apply_swish(inputs):
+    return inputs * inputs.sigmoid()
+
+
+class ScriptedScale(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.gain, self.activation = nn.Parameter(torch.ones(4)), torch.jit.script(apply_swish)
+
+    def forward(self, inputs):
+        return self.activation(inputs * self.gain)
+
+
+@pytest.mark.filterwarnings("ignore:.*torch.jit.script")
+def test_layer_with_a_script_function_trains_without_opacus(directory, caplog):
+    model = nn.Sequential(ScriptedScale(), nn.Linear(4, 1))
+
+    assert create_trainer(model, directory, torch.randn(7, 4)).take_step()
+    assert "Opacus cannot prepare a layer (PickleError)" in caplog.text

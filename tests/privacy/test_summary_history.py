@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from blockfed.site.privacy.summary_history import (
-    HISTORY_FILE_NAME,
     LEGACY_FILE_NAME,
     MAX_SUMMARY_COUNT,
     read_history,
+    write_history,
 )
 from blockfed.site.statistics import prepare_report
 
@@ -29,7 +29,7 @@ def report_flags(directory, counts):
         for name, count in counts.items()
     }
     prepared = prepare_report(directory, {"xray": ROW_COUNT}, features, None)
-    (directory / HISTORY_FILE_NAME).write_bytes(prepared.history.encode())
+    write_history(directory, prepared.history)
     return {name: summary.cells["True"] for name, summary in prepared.report.features.items()}
 
 
@@ -53,6 +53,12 @@ def write_legacy_flag(directory, count):
         ([{"a": 40, "k": 45}, {"b": 40, "k": 70}], {"b": 40, "k": 70}),
         ([{"a": 40, "k": 55}, {"b": 40, "l": 55}, {"b": 56, "l": 90}], {"b": 56, "l": 90}),
         ([{"a": 40}, {"k": 40}, {"k": 40, "b": 55}, {"a": 56}], {}),
+        ([{"a": 41, "k": 40}, {"b": 41, "l": 41}], {}),
+        (
+            [{"a": 60, "b": 60, "k": 75}, {"a": 72, "b": 72, "k": 90}],
+            {"a": 72, "b": 72, "k": 90},
+        ),
+        ([{"a": 40, "b": 40, "k": 41}, {"c": 41}], {}),
     ],
 )
 def test_summary_is_compared_with_each_that_may_be_of_its_column(tmp_path, reports, expected):
@@ -97,6 +103,18 @@ def test_summary_of_release_040_between_two_upgrades_is_compared(tmp_path):
     write_legacy_flag(tmp_path, 70)
 
     assert [report_flags(tmp_path, {"a": n})["a"] for n in (71, 41, 90, 72)] == [70, 40, 90, 70]
+
+
+def test_release_040_can_read_the_last_summary(tmp_path):
+    for row_count in (200, 300):
+        features = {"age": np.arange(row_count)}
+        prepared = prepare_report(tmp_path, {"xray": row_count}, features, {"age": [60]})
+        write_history(tmp_path, prepared.history)
+
+    summary = json.loads(prepared.report.features["age"].encode())
+    release = {"example_count": 300, "policy_limits": [11, 1], "summary": summary}
+    assert json.loads((tmp_path / LEGACY_FILE_NAME).read_text()) == {"features": {"age": release}}
+    assert read_history(tmp_path) == prepared.history
 
 
 def test_summary_of_release_040_is_imported_once(tmp_path):

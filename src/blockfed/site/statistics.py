@@ -16,10 +16,10 @@ from blockfed.protocol.statistics import REPORT_STATISTICS, StatisticsReport
 from blockfed.site.privacy.policy import PolicyFile, SitePolicy
 from blockfed.site.privacy.summaries import StatisticsError, convert_values, round_count
 from blockfed.site.privacy.summary_history import (
-    HISTORY_FILE_NAME,
     SummaryHistory,
     read_history,
     release_summaries,
+    write_history,
 )
 from blockfed.site.submission.egress import EgressGuard
 from blockfed.site.updates.counts import (
@@ -27,7 +27,6 @@ from blockfed.site.updates.counts import (
     validate_count,
     validate_trained_counts,
 )
-from blockfed.storage.records import write_record
 from blockfed.transport.leader import LeaderClient
 
 Bins = Mapping[str, Sequence[float]]
@@ -103,7 +102,7 @@ async def send_report(
         block_counts={block: n for block, n in counts.items() if n and block in allowed_blocks},
         trained_counts=validate_trained_counts(schema, report.example_counts),
     )
-    await asyncio.to_thread(write_record, site_directory / HISTORY_FILE_NAME, history)
+    await asyncio.to_thread(write_history, site_directory, history)
     await asyncio.to_thread(EgressGuard(site_directory).log_statistics, policy_file, report)
     await leader.call(REPORT_STATISTICS, report, None, check_policy)
     return report

@@ -93,7 +93,7 @@ class PrivateTrainer:
         A step that raises after its charge stays charged, since the error may depend on a patient.
         """
         mechanism = self._guard.mechanism
-        self._gradients.validate_model()
+        self._gradients.validate_step()
         self._guard.raise_recorded_changes()
         self._guard.verify_optimizer()
         if not self._ledger.charge_step(mechanism):

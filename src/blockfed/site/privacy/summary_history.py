@@ -26,10 +26,10 @@ from blockfed.site.privacy.summaries import (
     parse_categories,
     summarize_feature,
 )
-from blockfed.storage.records import read_record
+from blockfed.storage.records import read_record, write_record
 
 HISTORY_FILE_NAME = "statistics-history.json"
-LEGACY_FILE_NAME = "statistics.json"  # only release 0.4.0 wrote it
+LEGACY_FILE_NAME = "statistics.json"  # release 0.4.0 reads and writes only this file
 BUCKET_COUNT = 4096
 MAX_SUMMARY_COUNT = 32  # of one name, besides those of release 0.4.0
 # With fewer distinct values, as in flags and scores, unrelated features have similar counts.
@@ -55,10 +55,13 @@ class _Fingerprint(Record):
 _Keys = Mapping[str, tuple[_Fingerprint, int]]  # with the example count, by a report's names
 
 
-class _Release(Record):
+class _LegacyRelease(Record):
     example_count: int  # not rounded
     policy_limits: tuple[int, int]
     summary: FeatureSummary
+
+
+class _Release(_LegacyRelease):
     edges: tuple[float, ...] = ()
     fingerprint: _Fingerprint | None = None  # None: from release 0.4.0
     number_fingerprint: _Fingerprint | None = None  # of categories that all spell numbers
@@ -70,9 +73,12 @@ class _Release(Record):
     def describes(self, fingerprint: _Fingerprint, example_count: int) -> bool:
         return (self.fingerprint, self.example_count) == (fingerprint, example_count)
 
+    def convert_to_legacy(self) -> _LegacyRelease:
+        return _LegacyRelease(**{name: getattr(self, name) for name in _LegacyRelease.model_fields})
+
 
 class _LegacyHistory(Record):
-    features: dict[str, _Release] = {}
+    features: dict[str, _LegacyRelease] = {}
 
 
 class SummaryHistory(Record):
@@ -88,9 +94,16 @@ def read_history(site_directory: Path) -> SummaryHistory:
     if (path := site_directory / LEGACY_FILE_NAME).exists():
         for name, release in read_record(path, _LegacyHistory).features.items():
             group = groups.get(name, ())
-            if all(x.replace(fingerprint=None) != release for x in group):
-                groups[name] = (release, *group)
+            if all(x.convert_to_legacy() != release for x in group):
+                groups[name] = (_Release(**dict(release)), *group)
     return history.replace(features=groups)
+
+
+def write_history(site_directory: Path, history: SummaryHistory) -> None:
+    """Also store each name's last summary for release 0.4.0, to which the site may return."""
+    write_record(site_directory / HISTORY_FILE_NAME, history)  # first: it has the imported ones
+    features = {name: group[0].convert_to_legacy() for name, group in history.features.items()}
+    write_record(site_directory / LEGACY_FILE_NAME, _LegacyHistory(features=features))
 
 
 def release_summaries(
@@ -152,6 +165,8 @@ def _find_earlier_distinct_names(history: SummaryHistory, keys: _Keys, name: str
     """A new name with exactly the last values of an absent one has that one's distinct names."""
     if name in history.features:
         return history.distinct_names.get(name, frozenset())
+    if sum(key == keys[name] for key in keys.values()) > 1:  # either may be the absent one
+        return frozenset()
     name_sets = [
         history.distinct_names.get(other, frozenset())
         for other, group in history.features.items()
@@ -182,6 +197,7 @@ def _find_predecessors(
     for name in keys:
         if name in history.features:
             names = distinct_names.get(name, frozenset())
+            names |= {k for k, key in keys.items() if key != keys[name]}  # also for copies
         else:  # it may have the earlier values of a name in the same report
             names = _find_earlier_distinct_names(history, keys, name)
         predecessors[name] = [x for k, x in candidates if k != name and k not in names]

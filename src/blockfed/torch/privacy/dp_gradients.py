@@ -4,6 +4,7 @@ import contextlib
 import functools
 import logging
 import math
+import pickle
 import signal
 import traceback
 from collections.abc import Callable, Iterator, Sequence
@@ -27,7 +28,15 @@ from blockfed.torch.privacy.dp_random import sample_noise
 MAX_ROW_ERROR = 3e-5  # above it, autograd computes this batch
 MAX_ROUNDING_ERROR = 1e-3  # above it, every later batch too
 # What Opacus, functorch and autograd raise for a layer that the hooks do not support.
-OPACUS_ERRORS = (AssertionError, AttributeError, LookupError, RuntimeError, TypeError, ValueError)
+OPACUS_ERRORS = (
+    AssertionError,
+    AttributeError,
+    LookupError,
+    pickle.PickleError,
+    RuntimeError,
+    TypeError,
+    ValueError,
+)
 SIGNAL_NUMBERS = tuple(signal.valid_signals())
 
 LossFunction = Callable[[Sequence[int]], Tensor]  # of the patients with these indexes
@@ -74,16 +83,6 @@ class ClippedGradients:
         if paths := [
             path
             for path, layer in layers.items()
-            if isinstance(layer, _InstanceNorm) and layer.training and layer.track_running_stats
-        ]:
-            raise PolicyError(
-                f"the instance-norm layers {format_names(paths)} would change running_mean and "
-                "running_var without the noise; create them with track_running_stats=False, or "
-                "call eval() on those that this site does not train"
-            )
-        if paths := [
-            path
-            for path, layer in layers.items()
             if isinstance(layer, nn.Embedding | nn.EmbeddingBag) and layer.max_norm is not None
         ]:
             raise PolicyError(
@@ -104,6 +103,20 @@ class ClippedGradients:
             raise ConfigurationError(
                 f"rounding to {format_names(set(map(str, dtypes)))} can exceed max_grad_norm; "
                 "keep the trained parameters in float32"
+            )
+
+    def validate_step(self) -> None:
+        """Also check the instance norms' mode, which a loop sets after the trainer's creation."""
+        self.validate_model()
+        if paths := [
+            path
+            for path, layer in self._model.named_modules()
+            if isinstance(layer, _InstanceNorm) and layer.training and layer.track_running_stats
+        ]:
+            raise PolicyError(
+                f"the instance-norm layers {format_names(paths)} would change running_mean and "
+                "running_var without the noise; create them with track_running_stats=False, or "
+                "call eval() on those that this site does not train"
             )
 
     def reset_sums(self) -> None:
