@@ -12,6 +12,11 @@
 The three roots tied, the link failed again, and healthy regions were suspended and voided: 145 s until the commit, and with crashed sites the sealed round was lost.
 Now each failure of a link discards the recorded mask failures, so such a group is tried again before the link is. Ranking only earlier rounds' mask failures lower would miss a fault that ends within the round.
 
-**Cost.** If both faults last, attempts alternate between them until an end of the link is suspended. For up to 30 minutes after such a failure, the other groups compute that group's share of each version. Then the group is tried again, which delays one commit.
+**A second regression.** An independent test of that change, by a model, cut the link first, and then failed the third region's mask requests for one attempt.
+The link got its second attempt, and that failure both discarded the mask failure and suspended an end: 151 s until the commit, and the sealed round was lost.
+Now, once per round, a repeated link failure that discards a mask failure suspends nothing. Ignoring every such link failure was rejected on paper: if both faults last, no round would commit.
+So a mask failure that also fails the retry still gets an end of the link suspended.
 
-**Test.** `test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service` and the two tests after it in `tests/deterministic/test_region_blame.py`.
+**Cost.** If both faults last, attempts alternate between them until an end of the link is suspended, and the retry adds one attempt of each. For up to 30 minutes after such a failure, the other groups compute that group's share of each version. Then the group is tried again, which delays one commit.
+
+**Test.** `test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service` and the three tests after it in `tests/deterministic/test_region_blame.py`.

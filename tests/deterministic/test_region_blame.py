@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from blockfed.protocol import membership, workers
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
@@ -199,6 +200,40 @@ def test_region_adds_the_sums_of_a_cut_link_after_its_mask_failure_has_ended():
 
     result = run_scenario(scenario, is_masked=True, worker_locations=REGIONS)
 
+    assert result.counts["voided_rounds"] == 0
+
+
+def test_third_region_is_retried_after_one_mask_failure_before_a_cut_link_suspends_a_group():
+    failed_regions = set()
+
+    async def scenario(simulation):
+        fabric, number = simulation.cluster.fabric, await accept_all_sites(simulation)
+        us_nodes, *link_ends = (list_workers(simulation, region) for region in REGIONS)
+
+        def fail_one_mask_attempt(step, is_reply, _caller, callee, message):
+            if step != workers.FINALIZE.path:
+                return
+            if isinstance(message, RequestError):
+                if callee.region != "us" or message.code is ErrorCode.NO_QUORUM:
+                    failed_regions.add(callee.region)
+                if failed_regions == {"eu", "asia"}:
+                    block_links(simulation, us_nodes, simulation.cluster.mask_nodes)
+            elif "us" in failed_regions and callee.region == "eu" and not is_reply:
+                fabric.blocked_until.clear()  # at the start of the next attempt
+                block_links(simulation, *link_ends)
+
+        fabric.step_observers.append(fail_one_mask_attempt)
+        block_links(simulation, *link_ends)
+
+        await set_paused(simulation, False)
+        await wait_for_record(simulation, number)
+
+        fabric.step_observers.remove(fail_one_mask_attempt)
+        fabric.blocked_until.clear()
+
+    result = run_scenario(scenario, is_masked=True, worker_locations=REGIONS)
+
+    assert failed_regions == set(REGIONS)
     assert result.counts["voided_rounds"] == 0
 
 
