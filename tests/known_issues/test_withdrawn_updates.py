@@ -1,10 +1,17 @@
-"""Training after the withdrawal of an update that the leader has accepted. See README.md."""
+"""Training that is lost because the policy withdraws an update. See README.md."""
 
 import pytest
 
+from blockfed import Client, PolicyError
 from blockfed.torch import join_continuously
-from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
+from tests.torch_adapter.conftest import (  # noqa: F401
+    cluster,
+    enroll_site,
+    federation,
+    shared_federation,
+)
 from tests.torch_adapter.step_model import StepModel, train_steps
+from tests.torch_adapter.test_known_counts import store_update_of_040_without_log
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
@@ -22,3 +29,11 @@ def test_next_job_keeps_its_steps_after_a_withdrawal(federation):  # noqa: F811
         federation.commit_updates()
 
     assert all(federation.fetch_values("common", 3))
+
+
+@pytest.mark.xfail(strict=True, raises=PolicyError, reason="README.md#known-issues")
+def test_unsent_update_of_040_counts_without_the_egress_log(enroll_site, monkeypatch):  # noqa: F811
+    store_update_of_040_without_log(directory := enroll_site(), monkeypatch)
+
+    with Client(directory) as client:
+        client.pending_submissions[0].wait_until_accepted(60)

@@ -256,6 +256,21 @@ def test_unsent_update_is_withdrawn_by_a_higher_minimum(
     assert commit_sent_update(cluster) == is_sent
 
 
+def store_update_of_040_without_log(directory, monkeypatch):
+    (directory / "policy.toml").write_text("min_example_count = 20")
+    path = store_unsent_update(directory, monkeypatch)
+    record = OutboxRecord.decode(path.read_bytes())
+    path.write_bytes(record.replace(min_example_count=None, digest=None).encode())
+    (directory / "egress.jsonl").unlink()
+
+
+def test_withdrawal_names_the_missing_egress_record(enroll_site, monkeypatch):
+    store_update_of_040_without_log(directory := enroll_site(), monkeypatch)
+
+    with pytest.raises(PolicyError, match="jsonl has no record"), Client(directory) as client:
+        client.pending_submissions[0].wait_until_accepted(60)
+
+
 def test_record_has_no_key_unknown_to_release_040_at_the_default_policy(enroll_site, monkeypatch):
     assert "min_example_count" not in store_unsent_update(enroll_site(), monkeypatch).read_text()
 

@@ -318,6 +318,8 @@ class UpdateLookup(Record):
 class CountedUpdate(Record):
     update_id: str | None = None  # None: no update from that base is committed or in the open round
     outcome: Outcome | None = None  # if committed
+    # Without an `update_id`: the accepted updates from that base that count once they are resent.
+    voided_ids: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
 
 
 class ChunkIndexes(Record):

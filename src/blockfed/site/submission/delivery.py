@@ -239,7 +239,7 @@ class UpdateDelivery:
                 await asyncio.to_thread(self._egress.check_verified_minimum, entry.record)
             except WithdrawnUpdateError:  # an accepted update counts, even if it is deleted here
                 counted = await self._find_counted_update(update)
-                if counted.update_id != entry.declaration.update_id:
+                if entry.declaration.update_id not in (counted.update_id, *counted.voided_ids):
                     raise
         names, regions = self._egress.allowed_regions, self._leader.regions
         if names is not None and not await regions.has_any_region(names):

@@ -20,7 +20,13 @@ from blockfed.protocol.statistics import StatisticsReport
 from blockfed.site.pinned_profile import pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.budget_accountant import compute_epsilon, count_steps
-from blockfed.site.privacy.egress_log import Destination, EgressRecord, append_record, find_records
+from blockfed.site.privacy.egress_log import (
+    EGRESS_LOG_FILE_NAME,
+    Destination,
+    EgressRecord,
+    append_record,
+    find_records,
+)
 from blockfed.site.privacy.policy import PolicyError, PolicyFile
 from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
 from blockfed.site.updates.counts import select_trained_counts
@@ -98,15 +104,18 @@ class EgressGuard:
         minimum, update_id = record.min_example_count or 1, record.declaration.update_id
         if minimum >= policy_file.policy.min_example_count:
             return
+        cause = f"its examples were verified only for min_example_count={minimum}"
         if record.min_example_count is None:  # release 0.4.0 omitted it under every policy
             logged = (x for x in find_records(self._directory, update_id) if x.kind == "update")
             first = next(logged, None)
             if first and not first.is_resumed and first.policy_digest == policy_file.digest:
                 return
-        policy_file.refuse_egress(
-            f"its examples were verified only for min_example_count={minimum}",
-            "Submit it again, or lower min_example_count",
-        )
+            if first is None or first.is_resumed:
+                cause = (
+                    f"it may have been verified only for min_example_count={minimum}, because "
+                    f"{EGRESS_LOG_FILE_NAME} has no record of its submission"
+                )
+        policy_file.refuse_egress(cause, "Submit it again, or lower min_example_count")
 
     def authorize_region(self, entry: OutboxEntry, region: str | None) -> None:
         """Call this before `entry` goes to the workers of `region`. Each region is logged once."""

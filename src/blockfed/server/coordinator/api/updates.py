@@ -74,7 +74,7 @@ def _stop_awaiting_site(context: LeaderContext, site: str) -> None:
 
 
 async def find_update(context: LeaderContext, peer: Peer, request: UpdateLookup) -> CountedUpdate:
-    """Return the site's committed or accepted update from the request's base."""
+    """Return the site's committed or accepted update from the base, or else its voided ones."""
     site = await context.get_enrolled_site(peer)
     store, base, may_wait = context.state_store, request.base_number, request.waits_for_commit
     while True:
@@ -87,7 +87,10 @@ async def find_update(context: LeaderContext, peer: Peer, request: UpdateLookup)
             continue
         accepted = store.updates.folded.get(site.name)
         if accepted is None or accepted.base_version != base:
-            return CountedUpdate()
+            acceptances = (*store.updates.members.values(), *store.list_pending_acceptances())
+            updates = (x.update for x in acceptances if x.update.site == site.name)
+            ids = tuple(x.update_id for x in updates if x.base_version == base)
+            return CountedUpdate(voided_ids=ids)
         if context.leadership.is_lost:
             raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
         if not may_wait:
