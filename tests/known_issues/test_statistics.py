@@ -59,6 +59,17 @@ def test_renamed_flag_with_the_counts_of_an_absent_one_reveals_no_value(tmp_path
     assert "HIV" not in report.features
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_copied_flag_is_sent_without_a_similar_one(tmp_path):
+    indexes = np.arange(200)
+    features = {"edema": indexes < 40, "copy": indexes < 40, "smoker": np.roll(indexes < 47, 30)}
+    first = prepare_report(tmp_path, {"xray": 200}, features, None)
+    write_record(tmp_path / HISTORY_FILE_NAME, first.history)
+
+    report = prepare_report(tmp_path, {"xray": 200}, {"edema": indexes < 55}, None).report
+    assert "edema" in report.features
+
+
 @pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="docs/known-issues.md")
 @pytest.mark.parametrize("rare_index", [0, 100])
 def test_one_label_may_equal_a_heading(tmp_path, rare_index):
