@@ -17,3 +17,12 @@ Only a charged batch could show whether a layer is called. Restoring the buffers
 Both errors name `eval()` as the remedy, which changes no tensor of the federation.
 
 **Tests.** The last three of `tests/privacy/test_dp_layers.py`, whose 10 cases failed before. In a separate run, 22 small models in 7 set-ups fell back exactly where they did before.
+
+## Still open
+
+Both are regressions: the expected failures of `tests/known_issues/test_private_trainer.py` pass with release 0.4.0.
+
+| Symptom | Cause | Suggested fix, untested |
+|---|---|---|
+| Instance norm or spectral norm is refused in an encoder that is never called. | `validate_model` and `validate_step` check every layer's mode, because they precede the charge. | Refuse a layer when it is called, in a forward pre-hook, and before each later charge. That charges one failed step, as 0.4.0 did. |
+| The `RuntimeError` of a handler that was installed inside `compute_losses` is discarded. | `_catch_opacus_errors` lists the handlers before the batch. | List them after the error too. That misses a handler that `compute_losses` has removed again, as in the test; only recording the calls of `signal.signal` during the batch would find it. |

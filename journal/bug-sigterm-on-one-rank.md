@@ -23,3 +23,16 @@ An independent test of that fix, by a model, found three faults.
 against 0.64, 0.64 and 0.62 ms with 0.4.0, alternately.
 
 **Tests.** `tests/torch_adapter/test_sigterm_on_one_rank.py`.
+
+## Still open
+
+**Found by** a later independent test of the loops, by a model. No fix was attempted, and neither case was run on release 0.4.0.
+
+| Symptom | Cause | Suggested fix, untested |
+|---|---|---|
+| Under FSDP2, all ranks got SIGTERM, only rank 0 had a handler, and the program continued for over 10 s. All 33 or 34 shared steps were dropped, with a warning. DDP keeps them. | A regression of the table's first fix. After its own SIGTERM, rank 0 ignores the others' flags in `share_interrupt` and `share_termination`. Their timers then end them inside a step, while rank 0 is in a collective. | Also reduce "this rank's timer is nearly due" at each boundary, and then exit together. Undoing the first fix would let `SystemExit` precede the program's checkpoint again. |
+| In `join_federation`, SIGTERM on rank 1 during the wait for a version had no effect for 58 s, until `timeout`. | Rank 1 is in one Gloo broadcast, in which no Python handler runs. Flags are also set and read only at boundaries and on leaving. | Split the wait into short broadcasts, as `wait_on_owner` does without `has_long_waits`. Call `share_termination` between them, and cancel the owner's wait. |
+
+By reading, `is_requested` stays true after a handled SIGTERM on rank 0, so a much later one on another rank should drop the steps too.
+
+**Tests.** The expected failures of `tests/known_issues/test_sigterm_on_ranks.py`. The first passes without the handler, and the second with the signal on rank 0.

@@ -53,3 +53,13 @@ which was measured above at about three to four times the omissions after a rena
 
 **Tests.** The last three sequences of `test_summary_is_compared_with_each_that_may_be_of_its_column`, of which two failed before, `test_release_040_can_read_the_last_summary`,
 and the expected failure `test_renamed_flag_with_the_counts_of_an_absent_one_reveals_no_value`.
+
+## Still open: a copy is omitted without a similar column
+
+`{edema: 40, copy: 40, smoker: 47}` followed by `{edema: 55}` omits `edema`. Without `copy`, it is sent.
+
+**Cause.** `_find_distinct_names` stores nothing for a copy, so `edema` is compared with the summary of `smoker`.
+
+**Suggested fix, untested.** Store the distinct names of copies separately, and use them only for a known name, so that no new name inherits them.
+
+**Test.** The expected failure `test_copied_flag_is_sent_without_a_similar_one`.

@@ -12,3 +12,15 @@ The first attempt counted the calls of `check_peer`, and passed in the simulatio
 the server of each outgoing call with that function.
 
 Another independent test found that a healthy leader resigned beside followers of 0.3.0, which send no probes. The bundled etcd's identity exchanges had hidden that. An answer now counts only from a peer with protocol version 3: `tests/coordinator/test_reachability.py`.
+
+## Still open: the only replica that could commit does not stand
+
+**Found by** an independent test of the core, by a model. One of three replicas' disks was full, another's port was closed for its peers, and no site called that one.
+Nothing committed for 200 s. It is a regression of this fix: release 0.4.0 recovered after 86 s, in one run.
+
+**Cause.** The other two cannot call the closed replica for its vote, so only that one can collect a majority. It waits in `wait_until_reachable` for a request that never arrives.
+
+**Suggested fix, untested.** Let it stand, and keep its term, once no version has committed for several terms of the others.
+Without that condition, a leader that no site reaches would commit empty versions again.
+
+**Test.** The expected failure `test_replica_that_nobody_calls_leads_if_no_other_can_commit`. Versions commit in it if the rule is disabled.
