@@ -14,8 +14,9 @@ Now each failure of a link discards the recorded mask failures, so such a group 
 
 **A second regression.** An independent test of that change, by a model, cut the link first, and then failed the third region's mask requests for one attempt.
 The link got its second attempt, and that failure both discarded the mask failure and suspended an end: 151 s until the commit, and the sealed round was lost.
-Now, once per round, a repeated link failure that discards a mask failure suspends nothing. Ignoring every such link failure was rejected on paper: if both faults last, no round would commit.
+Now, once per round, an attempt whose roots were chosen with a recorded mask failure suspends nothing for a link. Exempting every such attempt was rejected on paper: if both faults last, no round would commit.
 So a mask failure that also fails the retry still gets an end of the link suspended.
+A first fix exempted one link failure instead of one attempt, and failed one of two runs with real processes: both directions can fail in the same attempt.
 
 **Cost.** If both faults last, attempts alternate between them until an end of the link is suspended, and the retry adds one attempt of each. For up to 30 minutes after such a failure, the other groups compute that group's share of each version. Then the group is tried again, which delays one commit.
 

@@ -10,6 +10,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
+from blockfed.server.coordinator.workers.group_links import GroupLinks
 from blockfed.server.coordinator.workers.pool import CRASH_LOOP_RESTART_COUNT
 from tests.deterministic.regions import (
     REGIONS,
@@ -203,8 +204,19 @@ def test_region_adds_the_sums_of_a_cut_link_after_its_mask_failure_has_ended():
     assert result.counts["voided_rounds"] == 0
 
 
-def test_third_region_is_retried_after_one_mask_failure_before_a_cut_link_suspends_a_group():
-    failed_regions = set()
+@pytest.mark.parametrize("direction_count", [1, 2])
+def test_third_region_is_retried_after_one_mask_failure(monkeypatch, direction_count):
+    failed_regions, reverse_errors, record_failure = set(), {}, GroupLinks.record_failure
+
+    def record_both_directions(links, error, open_round):
+        """Simulate both ends' errors arriving before either cancels the other's request."""
+        record_failure(links, error, open_round)
+        if "us" in failed_regions:
+            record_failure(links, reverse_errors[error.node], open_round)
+        reverse_errors[error.caller.worker_id] = error
+
+    if direction_count == 2:
+        monkeypatch.setattr(GroupLinks, "record_failure", record_both_directions)
 
     async def scenario(simulation):
         fabric, number = simulation.cluster.fabric, await accept_all_sites(simulation)

@@ -47,6 +47,16 @@ class GroupLinks:
         self._groups = groups
         self._failures: list[_Failure] = []
         self._mask_retry_round_number: int | None = None
+        self._is_mask_retry_due = False
+
+    def start_attempt(self, round_number: int) -> None:
+        """Once per round, retry the groups with a mask failure before a link causes a suspension.
+
+        Without that limit, a permanent mask failure would prevent every suspension.
+        """
+        self._is_mask_retry_due = self._mask_retry_round_number != round_number and any(
+            f.is_mask_failure for f in self._failures
+        )
 
     def count_failures(self) -> Counter[Link]:
         """Return the recent failures between workers that still own chunks."""
@@ -67,15 +77,13 @@ class GroupLinks:
         if (holder := next(filter(None, members), None)) is None:
             return
         failure = _Failure((error.caller, holder.info), open_round.number, get_monotonic_time())
-        has_mask_failure = any(f.is_mask_failure for f in self._failures)
         # A mask failure may have ended, so its group is tried before this link is tried again.
         self._failures = [f for f in self._failures if not f.is_mask_failure] + [failure]
         self._expire_failures()
         repeats = [f for f in self._failures if f.link == failure.link]
         if failure not in repeats or len(repeats) < MIN_FAILURE_COUNT:
             return
-        if has_mask_failure and self._mask_retry_round_number != open_round.number:
-            # That retry precedes a suspension only once per round, as the failure may be permanent.
+        if self._is_mask_retry_due:  # both directions of the link may fail in this attempt
             self._mask_retry_round_number = open_round.number
             return
         current = [
