@@ -67,3 +67,11 @@ Remembering that a layer read data in an earlier round would refuse the first of
 **Cost.** Until a block has read data, one walk of the graph for each of its layers' calls, as far as the previous recorded call. With private norms, a round of placeholders now keeps its hooks, like any other.
 
 **Tests.** `tests/torch_adapter/test_placeholder_layouts.py`, and the program with dropout in `test_rank_equivalence.py`. The open cases are in `tests/known_issues/test_placeholder_operations.py`.
+
+## A test of the rules for class tokens and caches
+
+Another model's test found five cases.
+
+- **Fixed.** With `attention_mask=` first, the mask's length was taken for the call's, so a prefix of real data looked like the call's own cache, and its block was omitted. The shortest argument now gives that length.
+- **Still declared.** A class token's placeholder under FSDP2, whose gathered parameters are not matched, and beside a frozen stem, whose output has no graph. No fix has been tried.
+- **New errors, kept.** A continuous loop raises in a ViT's round without images, and so do learned queries that pool data after their last layer. Before, the first committed the placeholder, which is worse.

@@ -8,7 +8,7 @@
 
 **Fix.** The timeout counts from the buffer's last progress. The test is unchanged.
 
-**Cost.** A silent peer is given up one timeout after it acknowledged the request, which is at least a round trip later than before.
+**Cost.** A silent peer can be given up later. In another model's test with a timeout of 4 s, 18 of 20 cases ended within 0.4 s of the earlier code, and two with one-way loss took 10.7 s instead of about 7.
 
 **Test.** `test_timeout_counts_from_the_send_buffers_last_progress`.
 

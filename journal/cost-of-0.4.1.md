@@ -5,15 +5,17 @@
 | Release | Turnaround p99, s | Server CPU, s |
 |---|---|---|
 | 0.4.0 | 20.6, 19.1, 18.3 | 273, 243, 234 |
-| 0.4.1 | 18.3, 19.1, 17.9 | 238, 249, 231 |
+| 0.4.1 at d6c45a67 | 18.3, 19.1, 17.9 | 238, 249, 231 |
+| 0.4.0, on a busier host | 24.0, 22.5, 21.9 | 276, 247, 250 |
+| 0.4.1 at 6dd61064, alternating with those | 23.9, 21.1, 19.0 | 254, 246, 235 |
 
-The ranges overlap. The fixes after d6c45a67 are not included. This workload has no PyTorch loop and no evaluations, whose costs are in the bugs' own files.
+The ranges overlap. This workload has no PyTorch loop and no evaluations, whose costs are in the bugs' own files.
 
-`python -m benchmarks.step_overhead 256 60` on the same kind of machine, alternating, at c52d18b6. Each figure is the step rate in a continuous loop, relative to that without a site, as the range of a run's three pairs.
+`python -m benchmarks.step_overhead 256 60` on the same kind of machine, alternating, at 75688b93. Each figure is the step rate in a continuous loop, relative to that without a site, as the range of a run's three pairs.
 
 | Release | Step rate, % |
 |---|---|
-| 0.4.0 | 87.7-88.7, 88.5-89.4, 87.6-89.5 |
-| 0.4.1 | 80.6-81.4, 81.9-82.9, 80.9-82.8 |
+| 0.4.0 | 86.3-89.4, 87.0-89.5, 89.0-91.0 |
+| 0.4.1 | 80.8-82.3, 80.9-82.1, 81.4-82.4 |
 
-The loop adds 3.2 to 4.1 ms to a step of 16 ms, against 2.0 to 2.5 ms.
+The loop adds 3.4 to 4.2 ms to a step of 15 to 18 ms, against 1.5 to 2.6 ms.

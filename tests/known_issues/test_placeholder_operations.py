@@ -1,9 +1,13 @@
 """Layouts in which an encoder that read only placeholders is declared. See README.md."""
 
+import contextlib
+
 import pytest
+import torch
 from torch import nn
 from torch.nn import functional
 
+from blockfed.torch import AmbiguousTrainingError
 from tests.known_issues.test_unproven_training import expect_failure
 from tests.torch_adapter.test_layer_inputs import (
     ALL_BLOCKS,
@@ -16,6 +20,7 @@ from tests.torch_adapter.test_placeholder_layouts import (
     ENCODINGS,
     PathEncoder,
     TextEncoder,
+    TokenEncoder,
     convert_to_tokens,
 )
 
@@ -91,3 +96,15 @@ def test_placeholder_is_left_out_with_an_adapter_in_another_block(create_site): 
         return encoder.output(encoder.dropout(features))
 
     assert_placeholders_are_omitted(site, encode, [4] * 3)
+
+
+@expect_failure("the output of a frozen stem has no graph, so it may be data")
+def test_placeholder_beside_a_class_token_and_a_frozen_stem_is_not_declared(create_site):  # noqa: F811
+    encoder = TokenEncoder()
+    encoder.stem.requires_grad_(False)
+    encoder.dropout.p = 0
+    site = create_site(encoder)
+
+    with contextlib.suppress(AmbiguousTrainingError):
+        batches = [torch.zeros(1, 8)] * 3
+        assert "xray" not in site.declare_blocks(lambda x, _: encoder.compute_features(x), batches)

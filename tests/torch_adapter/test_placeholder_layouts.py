@@ -243,19 +243,30 @@ def test_queries_that_pool_data_after_the_last_layer_are_not_omitted(create_site
 
 @pytest.mark.parametrize("row_count", [1, 4])
 @pytest.mark.parametrize("has_prefix", [False, True])
-def test_decoder_cache_is_data_only_with_earlier_positions(create_site, has_prefix, row_count):  # noqa: F811
+@pytest.mark.parametrize("is_mask_first", [False, True])
+def test_decoder_cache_is_data_only_with_earlier_positions(
+    create_site,  # noqa: F811
+    has_prefix,
+    is_mask_first,
+    row_count,
+):
     transformers = pytest.importorskip("transformers")
     sizes = {"hidden_size": 8, "intermediate_size": 16, "num_attention_heads": 2}
     config = transformers.LlamaConfig(**sizes, vocab_size=100, num_hidden_layers=2)
     decoder = transformers.LlamaModel(config)
-    site = create_site(nn.ModuleList([decoder.layers, decoder.norm]))
-    decoder.embed_tokens.requires_grad_(False)
+    site = create_site(decoder if is_mask_first else nn.ModuleList([decoder.layers, decoder.norm]))
+    decoder.embed_tokens.requires_grad_(is_mask_first)
 
     def encode(rows, _):
         cache = transformers.DynamicCache(config=config)
         for index in range(2 * has_prefix):
             cache.update(*torch.randn(2, row_count, 2, 3, 4), index)
-        return decoder(convert_to_tokens(rows), None, None, cache).last_hidden_state.mean(1)
+        tokens = convert_to_tokens(rows)
+        if not is_mask_first:
+            return decoder(tokens, None, None, cache).last_hidden_state.mean(1)
+        mask = torch.ones(row_count, cache.get_seq_length() + tokens.shape[1], dtype=torch.long)
+        outputs = decoder(attention_mask=mask, input_ids=tokens, past_key_values=cache)
+        return outputs.last_hidden_state.mean(1)
 
     assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
     expected = ALL_BLOCKS if has_prefix else {"other"}

@@ -73,7 +73,8 @@ def remove_output_caches(inputs: list[Any]) -> list[Any]:
     cache_type = getattr(sys.modules.get("transformers.cache_utils"), "DynamicCache", None)
     if not (inputs and is_readable(inputs[0]) and inputs[0].ndim > 1):
         return inputs
-    position_count = inputs[0].shape[1]
+    # An attention mask also covers the positions that the cache had before the call.
+    position_count = min(x.shape[1] for x in inputs if is_readable(x) and x.ndim > 1)
     return [
         x for x in inputs if type(x) is not cache_type or _get_cache_length(x) != position_count
     ]
