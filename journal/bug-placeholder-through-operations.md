@@ -72,6 +72,6 @@ Remembering that a layer read data in an earlier round would refuse the first of
 
 Another model's test found five cases.
 
-- **Fixed.** With `attention_mask=` first, the mask's length was taken for the call's, so a prefix of real data looked like the call's own cache, and its block was omitted. The shortest argument now gives that length.
+- **Fixed.** With `attention_mask=` first, the mask's length was taken for the call's, so a prefix of real data looked like the call's own cache, and its block was omitted. The shortest argument now gives that length. That first counted a layer's mask of shape (B, 1, T, T) as one position, and so declared a placeholder; such masks are now ignored.
 - **Still declared.** A class token's placeholder under FSDP2, whose gathered parameters are not matched, and beside a frozen stem, whose output has no graph. No fix has been tried.
 - **New errors, kept.** A continuous loop raises in a ViT's round without images, and so do learned queries that pool data after their last layer. Before, the first committed the placeholder, which is worse.

@@ -21,3 +21,9 @@ A first fix exempted one link failure instead of one attempt, and failed one of 
 **Cost.** If both faults last, attempts alternate between them until an end of the link is suspended, and the retry adds one attempt of each. For up to 30 minutes after such a failure, the other groups compute that group's share of each version. Then the group is tried again, which delays one commit.
 
 **Test.** `test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service` and the three tests after it in `tests/deterministic/test_region_blame.py`.
+
+## Still open
+
+Another model's test cut a link while the third region missed the mask service for 70 s. The retry failed too, so an end of the link was voided after about 50 s, and the crashed sites' updates were lost.
+Before these fixes, the leader waited out that outage, but a lasting one stopped all rounds without any cut link, which is worse.
+With running restricted sites, no round commits while both faults last, before and after these fixes. No fix has been tried for either.

@@ -19,7 +19,7 @@ from tests.coordinator.test_tensor_residency import seal_updates
 from tests.deterministic import test_voided_resends as resends
 from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_accepted_updates import close_round
-from tests.deterministic.test_group_faults import accept_all_sites
+from tests.deterministic.test_group_faults import accept_all_sites, list_workers
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
 from tests.deterministic.test_region_blame import block_links, list_uncounted_sites
@@ -190,3 +190,22 @@ def test_restricted_site_that_returns_after_a_failed_commit_counts_at_max_stalen
     resends.run_scenario(scenario, max_staleness=0, allowed_regions={"site-3": ("us",)})
 
     assert "site-3" in counted_sites
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a repeated mask failure is permanent"
+)
+def test_cut_link_voids_no_region_during_the_third_regions_mask_outage():
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        us_nodes, *link_ends = (list_workers(simulation, region) for region in REGIONS)
+        block_links(simulation, us_nodes, simulation.cluster.mask_nodes)
+        block_links(simulation, *link_ends)
+        await set_paused(simulation, False)
+        await asyncio.sleep(70)
+        simulation.cluster.fabric.blocked_until.clear()
+        await wait_for_record(simulation, number)
+
+    result = run_scenario(scenario, is_masked=True, worker_locations=REGIONS)
+
+    assert result.counts["voided_rounds"] == 0

@@ -9,6 +9,7 @@ from torch.nn import functional
 from torch.overrides import has_torch_function
 
 from blockfed.torch import AmbiguousTrainingError
+from blockfed.torch.declarations.arguments import remove_output_caches
 from blockfed.torch.declarations.declaration import BlockSelector
 from tests.torch_adapter.models import observe_round, select_blocks
 from tests.torch_adapter.test_layer_inputs import (
@@ -271,6 +272,15 @@ def test_decoder_cache_is_data_only_with_earlier_positions(
     assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
     expected = ALL_BLOCKS if has_prefix else {"other"}
     assert site.declare_blocks(encode, [torch.zeros(row_count, 8)] * 3) == expected
+
+
+def test_decoder_cache_is_no_data_beside_a_layers_padding_mask():
+    transformers = pytest.importorskip("transformers")
+    cache = transformers.DynamicCache()
+    cache.update(*torch.randn(2, 4, 2, 5, 4), 0)
+    inputs = [torch.zeros(4, 5, 8), torch.ones(4, 1, 5, 5), cache]
+
+    assert len(remove_output_caches(inputs)) == 2
 
 
 class BatchTensor(torch.Tensor):

@@ -74,7 +74,8 @@ def remove_output_caches(inputs: list[Any]) -> list[Any]:
     if not (inputs and is_readable(inputs[0]) and inputs[0].ndim > 1):
         return inputs
     # An attention mask also covers the positions that the cache had before the call.
-    position_count = min(x.shape[1] for x in inputs if is_readable(x) and x.ndim > 1)
+    sequences = [inputs[0], *(x for x in inputs if is_readable(x) and x.ndim in (2, 3))]
+    position_count = min(x.shape[1] for x in sequences)
     return [
         x for x in inputs if type(x) is not cache_type or _get_cache_length(x) != position_count
     ]
