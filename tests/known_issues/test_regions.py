@@ -199,6 +199,7 @@ def test_cut_link_voids_no_region_during_the_third_regions_mask_outage():
     async def scenario(simulation):
         number = await accept_all_sites(simulation)
         us_nodes, *link_ends = (list_workers(simulation, region) for region in REGIONS)
+        simulation.auditor.faulty_regions.update(("eu", "asia"))  # the assertion counts the voids
         block_links(simulation, us_nodes, simulation.cluster.mask_nodes)
         block_links(simulation, *link_ends)
         await set_paused(simulation, False)
