@@ -118,10 +118,9 @@ class RoundTables:
         self._raw, self._report, self._start = raw, record["report"], record["start"]
         self._processes = {process["pid"]: process for process in raw["processes"]}
         commits = [e for e in raw["events"] if e["path"] == "commit_version"]
-        self._committed_at = max(
-            (e["end"] for e in commits if self._start <= e["start"] <= record["committed_at"]),
-            default=record["committed_at"],
-        )
+        commit_ends = sorted(e["end"] for e in commits if e["start"] <= record["committed_at"])
+        # With a deadline, a round starts before the previous one has committed.
+        *_, previous_committed_at, self._committed_at = [self._start, *commit_ends]
         events_by_caller = defaultdict(list)
         for event in raw["events"]:
             events_by_caller[event["caller"]].append(event)
@@ -139,7 +138,8 @@ class RoundTables:
                 site["process_gigabytes"] = process_bytes[site["pid"]] / 1e9
         accepted, fetched = ([s[f] for s in self._sites] for f in ("accepted_at", "fetched_at"))
         self._end = max(fetched)
-        self._events = [e for e in raw["events"] if self._start <= e["start"] <= self._end]
+        start = max(self._start, previous_committed_at)
+        self._events = [e for e in raw["events"] if start <= e["start"] <= self._end]
         self._intervals = {
             "upload": (self._start, compute_percentile(accepted, TAIL_FRACTION)),
             "commit": (min(max(accepted), self._committed_at), self._committed_at),
@@ -162,7 +162,8 @@ class RoundTables:
         return sum(compute_rate(process["samples"], field, interval) for process in processes)
 
     def _format_limit(self):
-        report, floor, interval = self._report, self._raw["floor"], (self._start, self._end)
+        report, floor = self._report, self._raw["floor"]
+        interval = self._end - report["turnaround_max_seconds"], self._end
         cores = self._sum_rates(self._processes.values(), "cpu_seconds", interval)
         gigabytes = report["uploaded_bytes"] / 1e9, report["downloaded_bytes"] / 1e9
         limits = {}
@@ -172,8 +173,8 @@ class RoundTables:
             limits[f"**Wire floor** ({up:.1f} s up, {down:.1f} s down)"] = up + down
         if report["slowest_link_seconds"]:
             limits["The slowest emulated link alone"] = report["slowest_link_seconds"]
-        name = "Inferred: the round's measured CPU time, spread evenly over all cores"
-        limits[name] = cores * (self._end - self._start) / self._raw["core_count"]
+        name = "Inferred: the turnaround's measured CPU time, spread evenly over all cores"
+        limits[name] = cores * report["turnaround_max_seconds"] / self._raw["core_count"]
         turnaround = report["turnaround_p99_seconds"]
         rows = [("**Turnaround**, 99% of the sites", turnaround, "")]
         rows.append(("Turnaround, the last site", report["turnaround_max_seconds"], ""))
@@ -196,7 +197,7 @@ class RoundTables:
             events = [e for e in self._events if e["path"] == path and "error" not in e]
             if path == "/v1/chunks":
                 events = [e for e in events if e["caller"] in site_names]
-                events = [e for e in events if e["end"] > self._committed_at]
+                events = [e for e in events if e["start"] > self._intervals["commit"][0]]
             elif path != "/v1/worker/distribute":  # later ones belong to the next round
                 events = [e for e in events if e["start"] <= self._committed_at]
             if not events:
