@@ -63,3 +63,28 @@ and the expected failure `test_renamed_flag_with_the_counts_of_an_absent_one_rev
 **Suggested fix, untested.** Store the distinct names of copies separately, and use them only for a known name, so that no new name inherits them.
 
 **Test.** The expected failure `test_copied_flag_is_sent_without_a_similar_one`.
+
+## A changed copy in the same report
+
+**Found by** a seeded fuzz, by a model: `python -m tests.privacy.report_sequences 0 4000`. Each sequence has six reports of three flags, scores from 0 to 11, or measurements,
+which are renamed, copied, corrected and extended. A leak is two sent summaries of one column that differ in 1 to 10 rows. Each is shrunk, and then classified.
+
+| Class | Before | Now | Expected failure in `tests/known_issues/test_statistics.py` |
+|---|---|---|---|
+| One report has a column and its changed copy | 100 | 0 | `test_changed_copy_in_another_order_reveals_no_value`, which the fuzz does not generate |
+| A name moves to another column | 43 | 48 | `test_name_that_moves_to_another_column_reveals_no_value` |
+| Two columns have equal counts | 10 | 9 | The two tests of a renamed flag |
+| After a report with two names of one column, one gets almost the other's earlier values | 1 | 3 | `test_computed_feature_in_a_later_report_reveals_no_small_cell` |
+
+A sequence counts in one class, so removing the first exposed others. No measurement leaked, because a feature with 44 distinct values is compared with every summary.
+
+**Cause.** `score` and `score_corrected` were two columns of one report, so neither was compared with the other. Without bins they have no nested cells, but their means gave the one corrected value.
+
+**Fix.** A new summary is omitted if its column differs from another of the report in 1 to 10 rows, appended ones included. Equal counts and wholly suppressed summaries reveal nothing, so they are exempt.
+
+**Cost.** In 20 tables of 14 independent flags, it omits 10, 6 and 1 of 280 with 24, 30 and 40 rows, and none with 60, 150 or 1,000.
+Rows are compared only if the counts are similar. With 60 rare flags, where they always are, a report took 0.23 instead of 0.22 CPU seconds for 3,000 rows, and 7.7 instead of 5.4 for 100,000, in one run each.
+
+**Still open.** The other classes need the history to identify a column. `{a: 40, k: 70}` followed by `{k: 41}` has the same counts whether `k` has changed or now names the first column.
+
+**Tests.** `test_changed_copy_in_the_same_report_is_omitted` and `test_only_known_issues_reveal_a_small_change` failed before.

@@ -5,9 +5,11 @@ import pytest
 
 from blockfed.cli.quality.patient_table import read_columns
 from blockfed.errors import ConfigurationError
-from blockfed.site.privacy.summary_history import HISTORY_FILE_NAME
+from blockfed.protocol.statistics import MISSING_CELL
+from blockfed.site.privacy.summary_history import HISTORY_FILE_NAME, MAX_SUMMARY_COUNT
 from blockfed.site.statistics import prepare_report
 from blockfed.storage.records import write_record
+from tests.privacy.test_summary_history import report_flags, write_legacy_flag
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
@@ -57,6 +59,63 @@ def test_renamed_flag_with_the_counts_of_an_absent_one_reveals_no_value(tmp_path
 
     report = prepare_report(tmp_path, {"xray": 200}, {"HIV": indexes < 41}, None).report
     assert "HIV" not in report.features
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_name_that_moves_to_another_column_reveals_no_value(tmp_path):
+    indexes = np.arange(200)
+    features = {"label_1": indexes < 40, "label_2": np.roll(indexes < 70, 20)}
+    first = prepare_report(tmp_path, {"xray": 200}, features, None)
+    write_record(tmp_path / HISTORY_FILE_NAME, first.history)
+
+    report = prepare_report(tmp_path, {"xray": 200}, {"label_2": indexes < 41}, None).report
+    assert "label_2" not in report.features
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_changed_copy_in_another_order_reveals_no_value(tmp_path):
+    scores = [index % 12 for index in range(200)]
+    features = {"score": scores, "corrected": sorted([7, *scores[1:]])}
+
+    assert len(prepare_report(tmp_path, {"xray": 200}, features, None).report.features) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_feature_that_is_computed_from_two_others_reveals_no_small_cell(tmp_path):
+    indexes = np.arange(200)
+    left, right = indexes < 40, (indexes >= 39) & (indexes < 80)
+    features = {"left": left, "right": right, "either": left | right}
+
+    summaries = prepare_report(tmp_path, {"xray": 200}, features, None).report.features
+
+    counts = {name: summary.cells["True"] for name, summary in summaries.items()}
+    assert len(counts) < 3 or counts["left"] + counts["right"] - counts["either"] != 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_nested_missing_values_reveal_no_small_cell(tmp_path):
+    values = np.random.default_rng(0).normal(size=(2, 200))
+    values[0, :20] = values[1, :21] = np.nan
+
+    features = dict(zip(["height", "body_mass_index"], values, strict=True))
+
+    summaries = prepare_report(tmp_path, {"xray": 200}, features, None).report.features
+    assert {summary.cells.get(MISSING_CELL) for summary in summaries.values()} != {20, 21}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_renamed_flag_of_release_040_reveals_no_value(tmp_path):
+    write_legacy_flag(tmp_path, 40)
+
+    assert report_flags(tmp_path, {"b": 41}) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_return_to_a_summary_before_the_last_32_reveals_no_value(tmp_path):
+    for index in range(MAX_SUMMARY_COUNT + 1):
+        report_flags(tmp_path, {"a": 20 + 15 * index})
+
+    assert report_flags(tmp_path, {"a": 21}) != {"a": 21}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")

@@ -13,6 +13,7 @@ from blockfed.site.privacy.summary_history import (
     write_history,
 )
 from blockfed.site.statistics import prepare_report
+from tests.privacy.report_sequences import find_leaks
 
 ROW_COUNT, MIN_CELL_COUNT = 600, 11
 COLUMN_NAMES = ["abc", "klm", "xyz"]  # each letter is a name of that column
@@ -96,6 +97,33 @@ def test_table_with_constant_names_loses_no_feature(tmp_path, seed):
 
         assert report_flags(tmp_path, report).keys() == report.keys()
         names = generator.sample("akx", generator.randint(1, 3))
+
+
+def test_only_known_issues_reveal_a_small_change():
+    assert None not in find_leaks(range(300))
+
+
+SCORES = [index % 12 for index in range(200)]
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "is_sent"),
+    [
+        (SCORES, [7, *SCORES[1:]], False),
+        (SCORES, [*SCORES, 7], False),
+        ([*SCORES, *[None] * 20], [7, *SCORES[1:], *[None] * 20], False),
+        (SCORES, [*[11] * 10, *SCORES[10:]], False),
+        (SCORES, [*[11] * 11, *SCORES[11:]], True),
+        (SCORES, SCORES, True),
+        (SCORES, [1, 0, *SCORES[2:]], True),
+        ([x < 3 for x in range(200)], [x > 195 for x in range(200)], True),  # both suppressed
+        ([x < 40 for x in range(200)], [1 < x < 43 for x in range(200)], False),
+    ],
+)
+def test_changed_copy_in_the_same_report_is_omitted(tmp_path, first, second, is_sent):
+    report = prepare_report(tmp_path, {"xray": 200}, {"a": first, "b": second}, None).report
+
+    assert list(report.features) == ["a", "b"][: 1 + is_sent]
 
 
 def test_summary_of_release_040_between_two_upgrades_is_compared(tmp_path):

@@ -144,6 +144,21 @@ def release_summaries(
                 minimum,
             )
             continue
+        original_names = (
+            k
+            for k in sent_cells
+            if k != name
+            and _is_changed_copy(releases[0], values, keys[k], features[k], minimum)
+            and _has_content(history.features[k][0].summary)
+        )
+        if is_new and (other_name := next(original_names, None)):
+            logger.warning(
+                "feature %r is omitted: it differs from %r in under %d examples",
+                name,
+                other_name,
+                minimum,
+            )
+            continue
         summaries[name], sent_cells[name] = releases[0].summary, cells
         history = history.replace(features=history.features | {name: releases})
     return summaries, history
@@ -183,7 +198,7 @@ def _find_predecessors(
         (name, release)
         for name, group in history.features.items()
         for release in group
-        if release.summary.cells or release.summary.moments
+        if _has_content(release.summary)
     ]
     # A summary whose values the report still has is of that column, under any one column's names.
     for name, key in keys.items():
@@ -328,6 +343,30 @@ def _is_similar(
         release.fingerprint.has_more_values(fingerprint, minimum)
         or fingerprint.has_more_values(release.fingerprint, minimum)
     )
+
+
+def _has_content(summary: FeatureSummary) -> bool:
+    return bool(summary.cells or summary.moments)
+
+
+def _is_changed_copy(
+    release: _Release,
+    values: NDArray[Any],
+    other_key: tuple[_Fingerprint, int],
+    other_values: NDArray[Any],
+    minimum: int,
+) -> bool:
+    """Return whether two columns of a report have other counts, and differ in few rows."""
+    if not (_has_content(release.summary) and _is_similar(release, *other_key, minimum)):
+        return False
+    if release.describes(*other_key) or values.dtype != other_values.dtype:
+        return False
+    row_count = min(len(values), len(other_values))
+    first, second = values[:row_count], other_values[:row_count]
+    is_changed = first != second
+    if values.dtype != object:
+        is_changed &= np.isfinite(first) | np.isfinite(second)
+    return bool(is_changed.sum() + abs(len(values) - len(other_values)) < minimum)
 
 
 def _may_summarize(release: _Release, values: NDArray[Any], minimum: int) -> bool:
