@@ -40,7 +40,7 @@ def start_process(index):
     command = [sys.executable, "-m", f"{__package__}.{module}", directory, *names]
     with (directory / f"process-{index}.txt").open("ab") as log:
         processes[index] = subprocess.Popen(command, stderr=log, start_new_session=True)
-    if options["regions"]:
+    if options["regions"] and module != "observer":  # it must see both sides of a cut
         cluster.set_site_region(str(index), processes[index].pid, workload.REGIONS[index % 3])
 
 
@@ -55,6 +55,19 @@ def wait_for_commit():
         for version in workload.read_events(directory / "versions.jsonl")[-2:]:
             if version["created_at"] > started_at and version["ledger"]["updates"]:
                 return True
+    return False
+
+
+def wait_for_observer():
+    """Stop the sites. Return whether the observer records all of their versions within 90 s."""
+    for index in range(len(commands) - 1):
+        processes[index].kill()
+        processes[index].wait()
+    stopped_at = time.time()
+    while time.time() < stopped_at + 90:
+        if workload.read_events(directory / "versions.jsonl")[-1]["created_at"] > stopped_at:
+            return True
+        time.sleep(1)
     return False
 
 
@@ -130,6 +143,7 @@ with LocalCluster(
         (directory / "stop").touch()
         time.sleep(2.5 * options["round_seconds"])
         is_complete &= not any(processes[index].poll() for index in range(3, len(commands)))
+        is_complete &= wait_for_observer()
     finally:
         for process in processes.values():
             process.kill()
