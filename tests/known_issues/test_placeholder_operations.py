@@ -98,13 +98,14 @@ def test_placeholder_is_left_out_with_an_adapter_in_another_block(create_site): 
     assert_placeholders_are_omitted(site, encode, [4] * 3)
 
 
-@expect_failure("the output of a frozen stem has no graph, so it may be data")
-def test_placeholder_beside_a_class_token_and_a_frozen_stem_is_not_declared(create_site):  # noqa: F811
+@expect_failure("a frozen stem's output has no graph, and is matched only without a scale")
+def test_placeholder_beside_a_class_token_and_a_scaled_frozen_stem_is_not_declared(create_site):  # noqa: F811
     encoder = TokenEncoder()
     encoder.stem.requires_grad_(False)
-    encoder.dropout.p = 0
     site = create_site(encoder)
 
+    def encode(rows, _):
+        return encoder.apply_output(2 * encoder.stem(rows) + encoder.token)
+
     with contextlib.suppress(AmbiguousTrainingError):
-        batches = [torch.zeros(1, 8)] * 3
-        assert "xray" not in site.declare_blocks(lambda x, _: encoder.compute_features(x), batches)
+        assert "xray" not in site.declare_blocks(encode, [torch.zeros(1, 8)] * 3)

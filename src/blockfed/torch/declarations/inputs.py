@@ -35,6 +35,7 @@ from blockfed.torch.declarations.arguments import (
 )
 from blockfed.torch.declarations.calls import observe_calls, replay_call
 from blockfed.torch.declarations.data_flow import DataFlow
+from blockfed.torch.declarations.gathered_parameters import GatheredParameters
 from blockfed.torch.declarations.gradients import is_nonzero
 from blockfed.torch.declarations.layer_inputs import LayerInputs, LayerSummary, is_layer
 from blockfed.torch.declarations.script_flow import ScriptCalls, has_script_forward
@@ -122,6 +123,7 @@ class CallSummary(NamedTuple):
     example_digests: dict[tuple[str, int], int]  # of the fixed inputs, by module and argument
     has_unrecorded_calls: bool
     layer_inputs: LayerSummary
+    operand_paths: set[str]  # of `LayerInputs.operand_ids`
 
 
 class InputLog:
@@ -134,12 +136,13 @@ class InputLog:
         self.has_compiled_calls = self.has_other_ranks = False
         self.has_unknown_ranks = False  # whose calls `merge_summaries` has not added
         self.data_flow = DataFlow()
-        self.layer_inputs = LayerInputs({})
+        self.layer_inputs = LayerInputs({}, GatheredParameters(lambda _: None))
         self._reported_layers: LayerSummary | None = None
         self.script_calls: dict[int, ScriptCalls] = {}  # by key
         self._module_calls: dict[int, BlockCalls | None] = {}  # by key; None for several blocks
         self._modules: dict[int, nn.Module] = {}  # by key
         self._paths: dict[int, str] = {}  # by key
+        self._parameter_paths: dict[int, str] = {}  # by ID
         self._first_examples: dict[tuple[int, int], Tensor] = {}  # by key and argument index
         self._compiled_calls: dict[object, tuple[int, Any, Any]] = {}  # one of each signature
         self._unread_arguments: dict[int, Tensor] = {}  # of a replay, by the ID of their base
@@ -194,9 +197,12 @@ class InputLog:
         self._module_calls, self._first_examples = {}, {}
         self._modules = {_get_key(module): module for module in model.modules()}
         self._paths = {_get_key(module): path for path, module in model.named_modules()}
+        self._parameter_paths = {id(x): path for path, x in model.named_parameters()}
         self._index_modules(model, owners)
         self.data_flow.owners = dict.fromkeys(map(id, model.buffers())) | dict(owners)
-        self.layer_inputs, self._reported_layers = LayerInputs(self.data_flow.owners), None
+        gathered = GatheredParameters(lambda module: self._modules.get(_get_key(module)))
+        self.layer_inputs = LayerInputs(self.data_flow.owners, gathered)
+        self._reported_layers = None
         self._has_foreign_call = self._has_foreign_step = False
         self._compiled_call_count, self._has_fixed_argument, self.script_calls = 0, False, {}
         self._data_calls = set()
@@ -234,7 +240,7 @@ class InputLog:
         self.data_flow.record_graph(graph)
 
     def summarize_calls(self) -> CallSummary:
-        paths = self._paths
+        paths, operand_ids = self._paths, self.layer_inputs.operand_ids
         return CallSummary(
             {name: calls.list_observations() for name, calls in self.blocks.items()},
             {name: [paths[key] for key in calls.modules] for name, calls in self.blocks.items()},
@@ -244,6 +250,7 @@ class InputLog:
             },
             self._has_unrecorded_step or self._has_seen_capture,
             self.layer_inputs.summarize(),
+            {path for key, path in self._parameter_paths.items() if key in operand_ids},
         )
 
     def merge_summaries(self, summaries: Sequence[CallSummary | None]) -> None:
@@ -254,6 +261,9 @@ class InputLog:
         for summary in filter(None, summaries):
             self._has_unrecorded_step |= summary.has_unrecorded_calls
             self.layer_inputs.merge_summary(summary.layer_inputs)
+            self.layer_inputs.operand_ids.update(
+                key for key, path in self._parameter_paths.items() if path in summary.operand_paths
+            )
             for name, (kinds, flags) in summary.observations.items():
                 calls = self.blocks[name]
                 calls.input_kinds |= kinds
@@ -309,7 +319,7 @@ class InputLog:
         if module._parameters and threading.get_ident() == self._thread_id:
             self._has_foreign_call |= key not in self._modules
             self._stepped_ids = set() if key in self._modules else self._stepped_ids
-        self.layer_inputs.record_dropout(module, output)
+        self.layer_inputs.record_dropout(module, args, output)
         if COMPILED_COMPONENT in module._modules:
             self._record_compiled_call(key, args, kwargs)
         elif key in self._modules and has_script_forward(module):

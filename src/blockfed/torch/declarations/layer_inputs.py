@@ -18,6 +18,8 @@ from torch.nn.utils.parametrize import is_parametrized
 from torch.utils.weak import WeakIdKeyDictionary
 
 from blockfed.torch.declarations.arguments import collapse_axes, is_blank, is_readable, is_uniform
+from blockfed.torch.declarations.frozen_stem import FrozenOutput, is_frozen_output
+from blockfed.torch.declarations.gathered_parameters import GatheredParameters
 from blockfed.torch.declarations.observed_graph import (
     find_operand_parameters,
     find_origins,
@@ -61,8 +63,8 @@ class LayerSummary(NamedTuple):
 class LayerInputs:
     """The record of one round. `owners` has the block of each tensor, by ID."""
 
-    def __init__(self, owners: Mapping[int, str | None]) -> None:
-        self._owners = owners
+    def __init__(self, owners: Mapping[int, str | None], gathered: GatheredParameters) -> None:
+        self._owners, self._gathered = owners, gathered
         # FSDP2 replaces a layer's parameters by gathered ones during its call.
         self._gathered_owners = WeakIdKeyDictionary()
         self.varied_blocks: set[str] = set()  # that read data, and so need no further record
@@ -72,13 +74,15 @@ class LayerInputs:
         self._sources: dict[str, set[str | None]] = defaultdict(set)
         # By called block: whether each call was of a layer that read only observed activations.
         self._is_intermediate: dict[str, bool] = {}
-        # Of this rank's parameters that were operands of an argument without data.
+        # Of the parameters that were operands of an argument without data.
         self.operand_ids: set[int] = set()
         self._first_values: dict[ArgumentKey, tuple[object, int]] = {}  # a digest, and its step
         self._varied_keys: set[ArgumentKey] = set()
         self._traced_paths: set[tuple[str, int]] = set()  # with the count of `varied_blocks`
         self._call_readings = Reading(0)  # of the layers in the current outermost call
         self._has_noise = self._has_noise_in_call = False
+        self._frozen_output: FrozenOutput | None = None  # until the next outermost call starts
+        self._frozen_input: FrozenOutput | None = None  # the same, during that call
         self.step_count = 0
 
     @property
@@ -113,9 +117,12 @@ class LayerInputs:
 
     def start_outermost_call(self) -> None:
         self._call_readings, self._has_noise_in_call = Reading(0), False
+        self._frozen_input, self._frozen_output = self._frozen_output, None
 
-    def record_dropout(self, module: nn.Module, output: Any) -> None:
+    def record_dropout(self, module: nn.Module, args: Sequence[Any], output: Any) -> None:
         if isinstance(module, _DropoutNd) and module.training and module.p:
+            if self._frozen_output and args:
+                self._frozen_output.mark_activation(args[0])
             self._has_noise = self._has_noise_in_call = True
             for node in list_nodes([output]):
                 mark_observed([output], [x for x, _ in node.next_functions])
@@ -124,7 +131,7 @@ class LayerInputs:
         self, block: str, path: str, layer: nn.Module, inputs: Sequence[Any], outputs: list[Any]
     ) -> None:
         for parameter in layer.parameters():
-            if id(parameter) not in self._owners:
+            if self._gathered.find_original_id(parameter) not in self._owners:
                 self._gathered_owners[parameter] = block
         if Reading.VARIED not in self._call_readings:
             if isinstance(layer, nn.RNNBase):  # its integers are a packed batch's sizes and order
@@ -137,6 +144,8 @@ class LayerInputs:
     ) -> None:
         """A layer's input can differ between examples only if an argument of this call does."""
         arguments = self._read_arguments(block, path + CALL_SUFFIX, module, inputs)
+        if self._frozen_input and inputs and self._frozen_input.mark_activation(inputs[0]):
+            self._sources[block] |= {self._frozen_input.block} - {block}
         has_varied_output = any(is_readable(x) and _has_varied_rows(x) for x in outputs)
         if has_varied_output:
             self._add_call_readings(Reading.VARIED_ACTIVATION)
@@ -157,7 +166,12 @@ class LayerInputs:
             self._is_intermediate[block] = (
                 is_layer(module) and has_only_activations and not has_unobserved_input(inputs)
             )
-        self.operand_ids |= self._owners.keys() & map(id, find_operand_parameters(inputs))
+        operand_ids = map(self._gathered.find_original_id, find_operand_parameters(inputs))
+        self.operand_ids |= self._owners.keys() & operand_ids
+        if arguments and has_constant_arguments and not has_varied_output and len(outputs) == 1:
+            self._frozen_output = (
+                FrozenOutput(block, outputs[0]) if is_frozen_output(outputs[0]) else None
+            )
         mark_observed(outputs, [])
         self._has_noise |= has_varied_output
         trace_key = path, len(self.varied_blocks)
@@ -192,7 +206,8 @@ class LayerInputs:
                 self.varied_blocks.add(block)
 
     def _get_owner(self, parameter: Tensor) -> str | None:
-        return self._owners.get(id(parameter), self._gathered_owners.get(parameter))  # type: ignore[no-untyped-call]
+        key = self._gathered.find_original_id(parameter)
+        return self._owners.get(key, self._gathered_owners.get(parameter))  # type: ignore[no-untyped-call]
 
     def _find_input_sources(self, block: str) -> set[str | None]:
         """Omit the blocks, such as private norms, that only transformed others' activations."""

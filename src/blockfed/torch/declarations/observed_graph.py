@@ -46,15 +46,30 @@ def has_unobserved_input(values: Iterable[Any]) -> bool:
     return False
 
 
+def mark_single_operand_observed(value: Any) -> bool:
+    """Mark the operand of `value` that has no edge as observed, if there is exactly one."""
+    nodes = [node for node, inputs in _walk_outside_calls([value]) for x in inputs if x is None]
+    if len(nodes) != 1 or METADATA_KEY in nodes[0].metadata or _has_saved_index(type(nodes[0])):
+        return False
+    nodes[0].metadata[METADATA_KEY] = [x for x, _ in nodes[0].next_functions if x is not None]
+    return True
+
+
 def find_operand_parameters(values: Iterable[Any]) -> Iterator[nn.Parameter]:
     """Yield the parameters that entered `values` outside the recorded calls, as a token does."""
+    for node, _ in _walk_outside_calls(values):
+        if isinstance(variable := getattr(node, "variable", None), nn.Parameter):
+            yield variable
+
+
+def _walk_outside_calls(values: Iterable[Any]) -> Iterator[tuple[Any, list[Any]]]:
+    """Yield each node with its input nodes, skipping the interior of the recorded calls."""
     nodes = list_nodes(values)
     seen_nodes = set(nodes)
     for node in nodes:
-        if isinstance(variable := getattr(node, "variable", None), nn.Parameter):
-            yield variable
         if (input_nodes := node.metadata.get(METADATA_KEY)) is None:
             input_nodes = [x for x, _ in node.next_functions]
+        yield node, input_nodes
         new_nodes = set(input_nodes) - seen_nodes - {None}
         seen_nodes |= new_nodes
         nodes += new_nodes
