@@ -22,10 +22,10 @@ Hooks also read tensor subclasses as plain tensors, because a slice of one row o
 **Fix of the class token.** A trained parameter outside the recorded calls turned off every check of its block. The graph of each argument without data now shows which parameters were its operands.
 If those are the only such parameters, and the modality's layers read only constants, `submit` raises. It cannot omit the block, because learned queries that pool data after the last layer look the same.
 So a ViT in these layouts needs the count 0 in a round without its modality, also after rounds with data. The ViTs of timm and MONAI raised in each round of placeholders, and in none with data.
-wav2vec 2.0 in two blocks is still committed. FSDP2's gathered operands are not matched.
+wav2vec 2.0 in two blocks is still committed. FSDP2 and frozen stems needed [a further fix](bug-class-token-placeholder.md).
 
 **Fix of the cache.** A `DynamicCache` whose length after a call equals the call's positions holds nothing that the other arguments lack, so it is not read. A longer one has a prefix, and stays data.
-That closed Llama with frozen embeddings and a constant text. With trained embeddings in their own block and an attention mask, Llama, GPT-2 and Qwen2 are still committed after empty reports, with or without a cache. The cause was not examined.
+That closed Llama with frozen embeddings and a constant text. With trained embeddings in their own block and an attention mask, Llama, GPT-2 and Qwen2 are still committed after empty reports, with or without a cache. [Their table's fixed indexes](bug-class-token-placeholder.md#attempts-on-the-other-layouts) are no sign of a placeholder.
 
 ## A trace was built and removed
 
@@ -73,5 +73,5 @@ Remembering that a layer read data in an earlier round would refuse the first of
 Another model's test found five cases.
 
 - **Fixed.** With `attention_mask=` first, the mask's length was taken for the call's, so a prefix of real data looked like the call's own cache, and its block was omitted. The shortest argument now gives that length. That first counted a layer's mask of shape (B, 1, T, T) as one position, and so declared a placeholder; such masks are now ignored.
-- **Still declared.** A class token's placeholder under FSDP2, whose gathered parameters are not matched, and beside a frozen stem, whose output has no graph. No fix has been tried.
+- **Fixed later.** A class token's placeholder under FSDP2, whose gathered parameters are not matched, and beside a frozen stem, whose output has no graph. See [that fix](bug-class-token-placeholder.md).
 - **New errors, kept.** A continuous loop raises in a ViT's round without images, and so do learned queries that pool data after their last layer. Before, the first committed the placeholder, which is worse.

@@ -86,7 +86,7 @@ def test_placeholder_beside_a_cache_object_is_left_out(create_site):  # noqa: F8
     assert_placeholders_are_omitted(site, lambda x, _: encoder(x, object()), [4] * 3)
 
 
-@expect_failure("the adapter's scale is an operand between the layers")
+@expect_failure("the adapter's scale may be data, and each block is a source of the other")
 def test_placeholder_is_left_out_with_an_adapter_in_another_block(create_site):  # noqa: F811
     site = create_site(encoder := Encoder(0.2))
     adapter = site.model.projection.adapter = nn.Linear(8, 8)

@@ -102,6 +102,15 @@ def test_data_beside_a_frozen_stems_constant_is_declared(create_site, name, drop
         assert site.declare_blocks(encode, generate_batches([row_count] * 3)) == ALL_BLOCKS
 
 
+def test_matrix_that_meets_data_after_the_last_layer_is_declared(create_site):  # noqa: F811
+    site = create_site(encoder := PatchEncoder(0.2))
+    encoder.matrix = nn.Parameter(torch.randn(8, 8))
+    site.head.forward = lambda outputs: outputs + torch.randn(4, 8) @ encoder.matrix
+
+    batches = [torch.ones(4, 8)] * 3
+    assert "xray" in site.declare_blocks(lambda x, _: encoder.forward_features(x), batches)
+
+
 class Model(nn.Module):
     def __init__(self):
         super().__init__()
