@@ -49,7 +49,7 @@ def has_unobserved_input(values: Iterable[Any]) -> bool:
 def mark_single_operand_observed(value: Any) -> bool:
     """Mark the operand of `value` that has no edge as observed, if there is exactly one."""
     nodes = [node for node, inputs in _walk_outside_calls([value]) for x in inputs if x is None]
-    if len(nodes) != 1 or METADATA_KEY in nodes[0].metadata or _has_saved_index(type(nodes[0])):
+    if len(nodes) != 1 or METADATA_KEY in nodes[0].metadata or _has_saved_index(nodes[0].__class__):
         return False
     nodes[0].metadata[METADATA_KEY] = [x for x, _ in nodes[0].next_functions if x is not None]
     return True
