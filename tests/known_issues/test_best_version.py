@@ -6,7 +6,12 @@ from blockfed.model.evaluation import EvaluationReport
 from blockfed.server.coordinator.state import evaluations
 from tests.control.test_best_version_lineage import commit_and_evaluate
 from tests.control.test_best_version_retention import clients, cluster  # noqa: F401
-from tests.model.test_best_versions import check_best_version, summarize_values
+from tests.model.test_best_versions import (
+    EvaluationTable,
+    check_best_version,
+    select_retained_versions,
+    summarize_values,
+)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
@@ -50,3 +55,19 @@ def test_improving_version_is_the_best_after_every_site_was_replaced():
     summaries = summarize_values(values, [9] * 8)
 
     check_best_version({n: x for n, x in summaries.items() if n == 0 or n >= 7}, 39)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+def test_failed_version_does_not_replace_a_skipped_one_with_one_best_version():
+    """The last site skips version 5, and has failed in each later one."""
+    values = [[70 + min(n, 5) + max(n - 5, 0) / 50] * 3 for n in range(60)]
+    values = [[*x, x[0] if n < 5 else None if n == 5 else 55] for n, x in enumerate(values)]
+    summaries, numbers = summarize_values(values, [9] * 4), set()
+    for latest_number in summaries:
+        compared = {n: summaries[n] for n in (*numbers, latest_number)}
+        recent_numbers = range(latest_number + 1)[-33:]
+        numbers = select_retained_versions(compared, compared, recent_numbers, latest_number, 1)
+        numbers.update(recent_numbers)
+
+    table = EvaluationTable({n: summaries[n] for n in numbers}, frozenset(numbers))
+    assert table.find_best_version("acc") in (4, 5)

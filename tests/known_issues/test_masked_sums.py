@@ -1,11 +1,18 @@
 """What secure aggregation does not conceal or count. See docs/known-issues.md."""
 
+import math
+
 import numpy as np
 import pytest
 
 from blockfed import Client
 from blockfed.codec.masked import mask_values
-from blockfed.protocol import masks
+from blockfed.model.config import parse_config
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import Ledger
+from blockfed.model.schema import TensorHeader, build_schema
+from blockfed.protocol import masks, membership
+from blockfed.server.coordinator.rules.wide_chunks import select_wide_chunks
 from tests.cluster.test_secure_aggregation import (
     commit_small_values,
 )
@@ -14,8 +21,10 @@ from tests.deterministic.test_masked_rounds import (
     crash_workers,
     get_hold_reasons,
     run_with_history,
+    run_without_history,
 )
 from tests.deterministic.test_operator_commands import delay_commit, wait_for_record
+from tests.deterministic.test_regressions import connect_operator
 from tests.masks.harness import PARAMETERS, TIMEOUT, ServiceClient, create_cluster
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
@@ -62,6 +71,21 @@ def test_other_members_count_although_a_sealed_update_is_lost():
     assert "trunk" not in hold_reasons
 
 
+def test_other_members_count_although_a_sealed_member_is_revoked():
+    hold_reasons = {}
+
+    async def scenario(simulation):
+        number = await delay_commit(simulation, masks.SEAL_ROUND.path)
+        simulation.workload.sites[3].node.crash()
+        request = membership.SiteName(name="site-3")
+        await connect_operator(simulation).call(membership.REVOKE_SITE, request)
+        hold_reasons.update(get_hold_reasons(await wait_for_record(simulation, number)))
+
+    run_without_history(scenario)
+
+    assert "trunk" not in hold_reasons
+
+
 def test_other_members_count_beside_a_wrong_mask(tmp_path, monkeypatch):
     def mask_wrongly(values, _seed, *arguments, **options):
         return mask_values(values, bytes(32), *arguments, **options)
@@ -97,3 +121,12 @@ def test_each_value_below_one_unit_is_kept_beside_a_narrow_update(tmp_path):
     delta_ratios, _ = commit_small_values(tmp_path, narrow_count=1)
 
     np.testing.assert_allclose(delta_ratios, 1, rtol=0.1)
+
+
+def test_chunk_of_over_8_mib_is_wide():
+    """A narrow chunk has the noise of the previous test."""
+    blocks = 'blocks = [{ name = "trunk", tensors = ["*"] }]'
+    config = parse_config(f'name = "x"\n{blocks}\ncluster.chunk_bytes = {16 << 20}')
+    layout = Layout(build_schema(config, {"weight": TensorHeader(dtype="F32", shape=(3 << 20,))}))
+
+    assert select_wide_chunks(layout, Ledger(), 1, math.inf) == {0}

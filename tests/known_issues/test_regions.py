@@ -137,6 +137,22 @@ def test_voided_update_at_max_staleness_counts_after_a_stall_longer_than_a_round
     assert "site-5" in counted_sites
 
 
+def test_voided_update_at_max_staleness_counts_after_a_resend_beyond_the_wait(monkeypatch):
+    counted_sites = set()
+
+    async def scenario(simulation):
+        number = await accept_all_sites(simulation)
+        with monkeypatch.context() as patch:
+            resends.throttle_uploads(patch, "site-0", 9)
+            await resends.void_all_groups(simulation)
+            counted_sites.update((await close_round(simulation, number)).ledger.updates_by_site)
+        await set_paused(simulation, False)
+
+    resends.run_scenario(scenario, max_staleness=0, duration_seconds=resends.MIN_EXTENSION_SECONDS)
+
+    assert "site-0" in counted_sites
+
+
 def test_persisted_update_counts_although_its_region_stays_lost():
     uncounted_ids = set()
 

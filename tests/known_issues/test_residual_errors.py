@@ -38,3 +38,11 @@ def test_cast_of_master_weights_is_inferred_after_large_steps():
     masters = {name: x + steps[name] for name, x in round_tensors(base, "BF16").items()}
 
     assert infer_base_dtype(SCHEMA, base.get, masters, ["model"]) == "BF16"
+
+
+def test_cast_of_master_weights_is_inferred_for_a_tiny_model():
+    generator = np.random.default_rng(0)
+    base, steps = draw_tensors(generator, 1, 0.1), draw_tensors(generator, 0, 1e-6)
+    masters = {"small": round_tensors(base, "BF16")["small"] + steps["small"]}
+
+    assert infer_base_dtype(SCHEMA, base.get, masters, ["model"]) == "BF16"

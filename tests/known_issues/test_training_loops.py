@@ -9,6 +9,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.torch import StaleWeightsError, join_federation, register_load_hook
 from blockfed.torch.tensors.constants import ConstantCheck
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
+from tests.torch_adapter.optimizers import Lookahead
 from tests.torch_adapter.step_model import StepModel, train_steps
 from tests.torch_adapter.test_interruptions import (
     FINISHED_VALUES,
@@ -33,7 +34,12 @@ from tests.torch_adapter.test_schedule_free import PRIVATE_BLOCKS, create_traine
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
 
-def test_loss_that_pulls_toward_old_weights_undoes_no_version(tmp_path):
+@pytest.mark.parametrize("is_custom_step", [False, True])
+def test_loss_that_pulls_toward_old_weights_undoes_no_version(tmp_path, is_custom_step):
+    class ProximalSGD(torch.optim.Optimizer):
+        def step(self):
+            model.weight.data.sub_(model.weight.grad, alpha=0.01).lerp_(old_weight, 0.02)
+
     model = create_model(weight=(16, 16))
     old_weight = model.weight.detach().clone()
     with EditFederation(tmp_path, model) as edits:
@@ -46,9 +52,11 @@ def test_loss_that_pulls_toward_old_weights_undoes_no_version(tmp_path):
             enter_round(model, edits.site_directory) as training_round,
         ):
             optimizer = torch.optim.SGD(model.parameters(), lr=0.01)
+            optimizer = ProximalSGD(model.parameters(), {}) if is_custom_step else optimizer
             for _ in range(100):
                 optimizer.zero_grad()
-                ((model.weight - old_weight).square() - STEP_SIZE * model.weight).sum().backward()
+                penalty = 0 if is_custom_step else (model.weight - old_weight).square()
+                (penalty - STEP_SIZE * model.weight).sum().backward()
                 optimizer.step()
             training_round.submit(COUNTS)
 
@@ -85,6 +93,21 @@ def test_older_average_beside_a_load_hook_keeps_the_held_training(tmp_path):
             model.weight.data.lerp_(start, 0.5)
 
     register_load_hook(model := create_model(weight=(16, 16)), lambda *_: None)
+
+    with contextlib.suppress(ConfigurationError):
+        assert run_two_rounds(tmp_path, model, train_model) == {"weight": 6}
+
+
+def test_older_average_beside_slow_weights_keeps_the_held_training(tmp_path):
+    def train_model(is_held):
+        start = model.weight.detach().clone()
+        take_steps(model.weight, 4, optimizer)
+        if not is_held:
+            model.weight.data.lerp_(start, 0.5)
+
+    model = create_model(weight=(16, 16))
+    optimizer = Lookahead([model.weight], STEP_SIZE)
+    optimizer.alpha = 1  # so that each step has the full size
 
     with contextlib.suppress(ConfigurationError):
         assert run_two_rounds(tmp_path, model, train_model) == {"weight": 6}

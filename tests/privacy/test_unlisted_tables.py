@@ -1,5 +1,6 @@
 """A model that may have an unrecognized token table is refused, and named in a running cluster."""
 
+import contextlib
 import re
 
 import numpy as np
@@ -27,6 +28,7 @@ blocks = [
 """
 SHAPES = {"text.lexicon": (256, 4), "text.weight": (4, 4), "trunk.weight": (4, 4)}
 HAS_TOKENS = "modalities.report.has_tokens = true\n"
+PRIVATE_LEXICON = '{ name = "lexicon", tensors = ["text.lexicon"], private = true }'
 LISTED_TABLE = 'model.lookup_tables = ["text.lexicon"]\n'
 
 
@@ -188,6 +190,24 @@ def test_text_encoder_with_a_table_needs_no_statement():
 def test_second_table_with_the_size_of_another_axis_is_refused():
     with pytest.raises(ConfigurationError):
         validate_model(CONFIG, SHAPES | {"text.wte.weight": (300, 256)})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@pytest.mark.parametrize(
+    ("config_text", "shapes"),
+    [
+        (CONFIG + "modalities.report.has_tokens = false", {}),
+        (
+            CONFIG + 'model.constants = ["text.lexicon", "trunk.weight"]',
+            {"trunk.weight": (4, 256)},
+        ),
+        (CONFIG.replace("text.*", "text.weight").replace("[\n", f"[\n{PRIVATE_LEXICON},\n", 1), {}),
+    ],
+    ids=["wrong_statement", "constant", "private"],
+)
+def test_unlisted_table_is_refused_or_sets_a_threshold(config_text, shapes):
+    with contextlib.suppress(ConfigurationError):
+        assert validate_model(config_text, SHAPES | shapes)
 
 
 @pytest.mark.xfail(strict=True, reason="a model that is one flat vector has the same shape")

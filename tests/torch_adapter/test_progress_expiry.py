@@ -237,6 +237,24 @@ def test_expired_hold_leaves_a_round_its_whole_limit(federation, set_limits):  #
     assert model.rare[6:8].tolist() == [1, 1]
 
 
+LIMITED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it would use up the limit")
+
+
+@pytest.mark.parametrize("max_epochs", [None, pytest.param(2, marks=LIMITED)])
+def test_newest_steps_are_carried_under_a_limit(federation, set_limits, max_epochs):  # noqa: F811
+    set_limits(common=None, rare=max_epochs, min_contributors=2)
+    model, directory = StepModel(), federation.enroll_site()
+    for index in range(2):
+        with enter_round(model, directory) as training_round:
+            train_step(model, index)
+            training_round.finish_step(COUNTS, example_count=1)
+            training_round.submit(COUNTS)
+        federation.commit_updates()
+    expire_progress(federation)
+
+    assert run_job(directory).rare[:2].tolist() == [0, 0.5]
+
+
 def test_newest_steps_that_have_counted_are_not_carried(federation, site_directory):
     run_round(site_directory, [1])
     federation.submit_rare_update()
