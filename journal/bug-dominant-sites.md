@@ -78,6 +78,18 @@ Judging absent sites widens P7 and its checker beyond those of 0.4.0. A last att
 
 Refusing an absent site only once K small members are accepted would separate the rows, but a large site that uploads first would then always hold the block.
 
+**What is still looser than in 0.4.0.** We ran both releases' checkers on the rounds of `test_checker_permits_exactly_the_refusals_of_the_leader`, with seeds 0-99. The leader refused 681 of 30,530 updates.
+
+| Refusals that the checker of 0.4.0 reports | Count | Without them |
+|---|---|---|
+| After a round with too few contributors | 260 | A dominant site holds the block for good if every second round is empty. |
+| Of a member that did not dominate the last hold alone | 208 | So do two dominant sites of different sizes, or in alternation. |
+| Of a site that was absent from the last hold | 106 | Large sites that submit in turn each hold it before every advance. |
+
+The present checker permits those 681 and no other, also without the final read that completes a history. That of 0.4.0 permits 47 others, or 170 without it. So no condition can be restored while the leader's rule stays.
+P7 had omitted bounds that both enforce: the K other members, and the 12 rounds. It also said that a refused site had caused a hold. But beside three sites and a dominant one, a site with
+`min_contributors = 5` is refused in round 3, although its policy was met in both holds; otherwise it would hold that round. P7 now states these conditions.
+
 **Cost.** The record of a withheld block has a share for each site. Sites can still dominate in turn below feature level 5, or beside fewer than K others.
 The refusal of a site that has held the block can last for 13 rounds if the others have left or are refused too. A large site that joins after holds by a single site holds the block once, as in 0.4.0.
 

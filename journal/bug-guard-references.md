@@ -108,6 +108,17 @@ steps than the others, is limited to 90% unless `max_count_ratio` is raised. A c
 The first update of a round may be the faulty one, and a model whose first honest update has those values exists: only the later updates separate them.
 So each remedy breaks a rule. Judging by the updates so far depends on the order of arrival, and a void at the close ends an accepted update.
 A fixed bound, or the base's own buffers as a reference, would stop a count of 10^12 and a variance of 10^30, but no 1,000-fold fault: unnormalized inputs give an honest variance of 10^6 beside the initial 1.
+[The void at the close](alternatives/outlier_void.patch) was built, with these results for four sites on real processes:
+
+| First round | Now | With the void |
+|---|---|---|
+| One count of 10^12, or one 10,000-fold norm | The block is held. | That update is accepted and then refused. The others upload twice, and count. |
+| One honest site with 30,000 examples, which counts from its second round on | The block is held. | Likewise, although it has no fault. |
+| `python -m tests.deterministic --combined --count 40` | No seed fails. | 13 fail, with "was accepted, then refused". |
+
+It passes `test_other_sites_count_in_the_first_round`, but was not kept. Both loops offer a held block's training again, so a hold costs one round, whereas a site that exits after its acceptance relies on P7.
+By reasoning, voiding only what the next round would refuse spares the honest large site, but still ends accepted updates.
+
 A restart is refused for one round, and an inflated count without steps gets 200 medians.
 A 1,000-fold fault at a site with 30 times the steps passes, as in 0.4.0: honest sites with 100 times the steps reach 1,195 medians, and a refused fault becomes its site's sample.
 
