@@ -185,6 +185,47 @@ def test_exception_of_a_signal_handler_ends_the_step(directory, caplog, error_ty
     assert "one patient at a time" not in caplog.text
 
 
+class Alarm:
+    def raise_error(self, number, frame):
+        raise RuntimeError("preempted")
+
+
+def raise_with_varargs(*_):
+    raise ValueError("preempted")
+
+
+def raise_without_arguments(number, frame):
+    del number, frame
+    raise RuntimeError("preempted")
+
+
+@pytest.mark.parametrize(
+    ("handler", "is_removed"),
+    [(Alarm().raise_error, True), (raise_with_varargs, True), (raise_without_arguments, False)],
+)
+def test_error_of_a_handler_installed_in_compute_losses_ends_the_step(
+    directory, caplog, handler, is_removed
+):
+    def compute_losses(batch):
+        signal.signal(signal.SIGUSR1, handler)
+        try:
+            if len(batch) > 1:  # not in the fallback
+                signal.raise_signal(signal.SIGUSR1)
+            return model(batch)[:, 0]
+        finally:
+            if is_removed:
+                signal.signal(signal.SIGUSR1, previous_handler)
+
+    trainer = create_trainer(model := create_model(), directory, None, compute_losses)
+    previous_handler = signal.getsignal(signal.SIGUSR1)
+    try:
+        with pytest.raises((RuntimeError, ValueError), match="preempted"):
+            trainer.take_step()
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+    assert "one patient at a time" not in caplog.text
+
+
 def test_wrapped_submodule_keeps_no_patient_gradients(directory):
     model = nn.Sequential(GradSampleModule(nn.Linear(4, 8)), nn.Linear(8, 1))
     trainer = create_trainer(model, directory)

@@ -22,6 +22,7 @@ from blockfed.torch.optim.dp_guard import (
 )
 from blockfed.torch.optim.steps import list_parameters
 from blockfed.torch.privacy.dp_random import reseed_generators, sample_indexes
+from blockfed.torch.privacy.dp_session import get_unused_layers
 from blockfed.torch.termination import termination
 
 logger = logging.getLogger(__name__)
@@ -93,7 +94,7 @@ class PrivateTrainer:
         A step that raises after its charge stays charged, since the error may depend on a patient.
         """
         mechanism = self._guard.mechanism
-        self._gradients.validate_step()
+        self._gradients.validate_step(get_unused_layers(self._guard))
         self._guard.raise_recorded_changes()
         self._guard.verify_optimizer()
         if not self._ledger.charge_step(mechanism):

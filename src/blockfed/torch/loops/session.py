@@ -120,6 +120,8 @@ class SiteSession:
         self.pending_submissions = list(client.pending_submissions)  # until a loop awaits them
         schema, modalities = client.get_schema(timeout), client.get_modalities(timeout)
         self.binding, self._modalities = ModelBinding(model, schema, modalities), modalities
+        if self.privacy:
+            self.privacy.record_unused_layers(self.binding, modalities)
         quantized_blocks = {schema.tensors[name].block for name in self.binding.quantized_tensors}
         module_blocks = {schema.tensors[name].block for name in self.binding.tensors}
         # An operator may permit these later, which must not end a running loop.
@@ -190,6 +192,8 @@ class SiteSession:
         model, schema = self.binding.model, self.binding.schema
         absent_blocks = self._omitted_blocks | self._lost_blocks
         self.binding = ModelBinding(model, schema, self._modalities, absent_blocks)
+        if self.privacy:
+            self.privacy.record_unused_layers(self.binding, self._modalities)
         self._log_omitted_blocks("the site has a new modality, but the module lacks its blocks %s")
 
     def keep_last_binding(self) -> None:

@@ -2,12 +2,14 @@
 
 import contextlib
 import functools
+import inspect
+import itertools
 import logging
 import math
 import pickle
 import signal
 import traceback
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 
 import numpy as np
 import torch
@@ -89,13 +91,6 @@ class ClippedGradients:
                 f"the embeddings {format_names(paths)} would rescale the rows that patients use "
                 "without the noise; create them with max_norm=None"
             )
-        if paths := [
-            path for path, layer in layers.items() if layer.training and _has_spectral_norm(layer)
-        ]:
-            raise ConfigurationError(
-                f"the spectral-norm layers {format_names(paths)} would change their vectors "
-                "without the noise; freeze them with requires_grad_(False), and call eval() on them"
-            )
         if dtypes := {p.dtype for p in self._list_trained_parameters()} - {
             torch.float32,
             torch.float64,
@@ -105,13 +100,26 @@ class ClippedGradients:
                 "keep the trained parameters in float32"
             )
 
-    def validate_step(self) -> None:
-        """Also check the instance norms' mode, which a loop sets after the trainer's creation."""
+    def validate_step(self, unused_layers: Collection[nn.Module]) -> None:
+        """Also check the layers' modes, which a loop sets after the trainer's creation.
+
+        If one of `unused_layers` is called nevertheless, `ModelGuard` finds its changed buffers.
+        """
         self.validate_model()
+        layers = {
+            path: layer
+            for path, layer in self._model.named_modules()
+            if layer.training and layer not in unused_layers
+        }
+        if paths := [path for path, layer in layers.items() if _has_spectral_norm(layer)]:
+            raise ConfigurationError(
+                f"the spectral-norm layers {format_names(paths)} would change their vectors "
+                "without the noise; freeze them with requires_grad_(False), and call eval() on them"
+            )
         if paths := [
             path
-            for path, layer in self._model.named_modules()
-            if isinstance(layer, _InstanceNorm) and layer.training and layer.track_running_stats
+            for path, layer in layers.items()
+            if isinstance(layer, _InstanceNorm) and layer.track_running_stats
         ]:
             raise PolicyError(
                 f"the instance-norm layers {format_names(paths)} would change running_mean and "
@@ -190,6 +198,9 @@ class ClippedGradients:
         except ConfigurationError:  # a reduced loss would pass for one patient
             raise
         except OPACUS_ERRORS as error:
+            handlers += map(signal.getsignal, SIGNAL_NUMBERS)
+            if _has_handler_call(error):
+                raise
             if any(_is_raised_by(handler, error) for handler in handlers if callable(handler)):
                 raise
             self._disable_opacus(reason_format.format(type(error).__name__))
@@ -228,6 +239,18 @@ def _is_raised_by(function: Callable[..., object], error: BaseException) -> bool
         function = function.func
     codes = [getattr(x, "__code__", None) for x in (function, type(function).__call__)]
     return any(frame.f_code in codes for frame, _ in traceback.walk_tb(error.__traceback__))
+
+
+def _has_handler_call(error: BaseException) -> bool:
+    """Python passes a signal handler the signal's number and the frame that it interrupts."""
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    for caller, frame in itertools.pairwise(frames):
+        names, varargs_name, _, values = inspect.getargvalues(frame)
+        varargs = values.get(varargs_name or "")
+        arguments = [*map(values.get, names), *(varargs if type(varargs) is tuple else ())]
+        if any(isinstance(x, int) and y is caller for x, y in itertools.pairwise(arguments)):
+            return True
+    return False
 
 
 def _has_spectral_norm(layer: nn.Module) -> bool:

@@ -1,5 +1,6 @@
 """What changes in both training loops under a policy with differential privacy."""
 
+import weakref
 from collections.abc import Collection, Mapping
 from pathlib import Path
 
@@ -13,7 +14,9 @@ from blockfed.storage.files import create_directory
 from blockfed.torch.declarations.declaration import BlockSelection, BlockSelector
 from blockfed.torch.declarations.evidence import ReferenceReader
 from blockfed.torch.module.binding import ModelBinding
-from blockfed.torch.optim.dp_guard import find_guard
+from blockfed.torch.optim.dp_guard import ModelGuard, find_guard
+
+_unused_layers = weakref.WeakKeyDictionary[ModelGuard, set[nn.Module]]()
 
 
 class PrivateSession:
@@ -35,6 +38,17 @@ class PrivateSession:
         self.state_directory = create_directory(site_directory / STATE_DIRECTORY_NAME)
         guard.ledger.merge_saved_charges()
         self._budget = guard.ledger.read_budget()
+
+    def record_unused_layers(self, binding: ModelBinding, modalities: Collection[str]) -> None:
+        """Find the layers whose buffers are all in blocks of a modality that the site lacks."""
+        schema = binding.schema
+        blocks = {x.name for x in schema.blocks if not set(x.modalities) <= set(modalities)}
+        ids = {id(x) for name, x in binding.tensors.items() if schema.tensors[name].block in blocks}
+        _unused_layers[self.guard] = {
+            layer
+            for layer in binding.model.modules()
+            if (buffer_ids := set(map(id, layer.buffers(recurse=False)))) and buffer_ids <= ids
+        }
 
     def has_budget(self) -> bool:
         return self.guard.ledger.can_charge_step(self.guard.mechanism)
@@ -78,6 +92,11 @@ class NoisyValueSelector(BlockSelector):
             )
         }
         return BlockSelection(counts, ())
+
+
+def get_unused_layers(guard: ModelGuard) -> Collection[nn.Module]:
+    """There are none until the module has joined a loop, which knows the site's modalities."""
+    return _unused_layers.get(guard, ())
 
 
 def _list_tensor_ids(model: nn.Module) -> set[int]:
