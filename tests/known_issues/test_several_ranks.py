@@ -1,45 +1,14 @@
 """Values that a job with several ranks does not resume or preserve. See README.md."""
 
-import contextlib
-import signal
-
 import pytest
 import torch
-from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
 
-from blockfed.torch import join_federation
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
-from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_loaded_version import NORM_BLOCKS
-from tests.torch_adapter.test_private_saves import enter_loop
 from tests.torch_adapter.test_program_edits import EditFederation, enter_round
 from tests.torch_adapter.test_resumed_rank_statistics import build_model
 from tests.torch_adapter.test_sharded_exits import start_rank
-
-
-def handle_sigterm_after_the_boundary(rank, site_directory):
-    model = DistributedDataParallel(StepModel())
-    signal.signal(signal.SIGTERM, lambda *_: None)
-    with enter_loop("rounds", model, site_directory) as finish_step:
-        train_step(model, 0)
-        finish_step()
-        if rank == 1:
-            signal.raise_signal(signal.SIGTERM)
-            distributed.barrier()  # the first rank has left
-    if rank == 0:
-        distributed.barrier()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rank 0 leaves without the flag")
-def test_handled_sigterm_after_the_last_boundary_resumes_the_round(federation, tmp_path):  # noqa: F811
-    arguments = handle_sigterm_after_the_boundary, tmp_path, (directory := federation.enroll_site())
-    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
-
-    loop = join_federation(model := StepModel(), directory, timeout=TIMEOUT)
-    with contextlib.closing(loop):
-        next(loop).resume_progress()
-        assert model.common[0] == 1
 
 
 def resume_edited_checkpoint(rank, site_directory):

@@ -3,6 +3,7 @@
 In a continuous loop on the main thread:
 
 - SIGTERM without a handler: The next `finish_step` raises `SystemExit(143)` on every rank.
+  Under FSDP2, if the first rank has handled its own SIGTERM, the first one after 10 s does.
 - Ctrl-C without a handler, under FSDP2: The next `finish_step` raises it on every rank.
 - Any other Ctrl-C, or the program's handler of either signal: Waits from the start of
   `optimizer.step()` until `finish_step` ends, and during the exit
@@ -56,10 +57,13 @@ class Termination:
         self._is_deferred = self._is_in_step = self._has_ranks = False
         self._is_overdue = self._is_timer_signal = self._has_raised = False
         self._is_sharded = self._is_interrupt_released = False
+        self._is_exit_postponed = self._is_timer_suspended = False
+        self._exit_deadline = math.inf  # unlike the timer, `postpone_exit` keeps it
         self._deferred_calls: dict[int, functools.partial[object]] = {}  # of the program's handlers
         self._interrupted_at: float | None = None  # of a SIGINT that is pending or has raised
         self._ignored_until = -math.inf  # for a SIGINT at the interpreter's exit
         self.alignment: Alignment | None = None  # `ExitAlignment.watch_calls`, during a loop
+        self.on_handled_sigterm: Callable[[], None] | None = None  # runs in the signal handler
         self.is_requested = False  # SIGTERM has arrived
         self.is_exit_due = False  # and the program does not handle it
 
@@ -72,6 +76,19 @@ class Termination:
         """A SIGINT is pending, and will raise `KeyboardInterrupt`."""
         call = self._deferred_calls.get(signal.SIGINT)
         return call is not None and call.func is signal.default_int_handler
+
+    @property
+    def is_past_exit_deadline(self) -> bool:
+        return time.monotonic() >= self._exit_deadline
+
+    def postpone_exit(self) -> None:
+        """Restart the timeout. Call it on every rank of a sharded module, inside `defer_exit`.
+
+        Some rank's exit is due, so at the timeout the others leave at the same call of a module.
+        """
+        if _is_main_thread() and self._exit_callbacks:
+            self._cancel_timer()
+            self._is_exit_postponed = True
 
     def share_interrupt(self, is_pending: bool) -> None:
         """Call it at each boundary of a sharded module, inside `defer_exit`.
@@ -91,6 +108,39 @@ class Termination:
         if _is_main_thread() and self._exit_callbacks:
             self.is_requested = True
             self.is_exit_due |= is_exit_due
+
+    @contextlib.contextmanager
+    def poll_remote_request(self, is_due: Callable[[], bool], seconds: float) -> Iterator[None]:
+        """Raise `SystemExit` in the block once `is_due`, which a thread calls every `seconds`."""
+        if not (_is_main_thread() and self._exit_callbacks):
+            yield
+            return
+        has_ended = threading.Event()
+
+        def poll_request() -> None:
+            while not has_ended.wait(seconds):
+                is_installed = isinstance(signal.getsignal(signal.SIGTERM), _Handler)
+                if is_installed and is_due() and not self.is_requested:
+                    self.is_requested = self.is_exit_due = self._is_overdue = True
+                    self._signal_main_thread(signal.SIGTERM)
+
+        thread = threading.Thread(target=poll_request, name="blockfed-sigterm", daemon=True)
+        try:
+            thread.start()
+            yield
+        finally:
+            has_ended.set()
+            if thread.is_alive():
+                thread.join()  # its signal must not arrive after the block
+
+    @contextlib.contextmanager
+    def suspend_timer(self) -> Iterator[None]:
+        """Start no timeout in a wait for another rank. Enter it inside `defer_exit`."""
+        self._is_timer_suspended |= _is_main_thread()
+        try:
+            yield
+        finally:
+            self._is_timer_suspended &= not _is_main_thread()
 
     @contextlib.contextmanager
     def release_interrupts(self) -> Iterator[None]:
@@ -197,7 +247,8 @@ class Termination:
 
     def reset_state(self) -> None:
         """Restore each signal handler, unless the program has replaced it since."""
-        self.is_exit_due = False
+        self.is_exit_due = self._is_exit_postponed = False
+        self._exit_deadline = math.inf
         self._cancel_timer()
         for number in (signal.SIGTERM, signal.SIGINT, signal.SIGCHLD):
             if isinstance(handler := signal.getsignal(number), _Handler):
@@ -205,6 +256,10 @@ class Termination:
         self._exit_callbacks, self._deferred_calls, self._interrupted_at = [], {}, None
         self.is_requested = self._has_raised = self._is_in_step = self._is_timer_signal = False
         self._is_sharded = self._is_interrupt_released = False
+
+    @property
+    def _is_exit_expected(self) -> bool:
+        return self.is_exit_due or self._is_exit_postponed
 
     def _set_wait_seconds(self, seconds: float) -> None:
         """A rank that leaves a step alone blocks the others' collectives."""
@@ -229,6 +284,7 @@ class Termination:
         # Otherwise the program's newer handler has called this one, and ends the job itself.
         is_installed = isinstance(current, _Handler) and current.args[0] is handler
         if not (is_installed and self._exit_callbacks):
+            self._report_handled_signal(number)
             if callable(handler):
                 handler(number, frame)
             elif is_installed:  # the last loop ended on another thread
@@ -238,9 +294,14 @@ class Termination:
             self.is_exit_due = True
         elif number == signal.SIGTERM:
             self._deferred_calls[number] = functools.partial(handler, number, frame)
+            self._report_handled_signal(number)
         else:
             self._record_interrupt(functools.partial(handler, number, frame))
         self._deliver_signals()
+
+    def _report_handled_signal(self, number: int) -> None:
+        if number == signal.SIGTERM and self._exit_callbacks and self.on_handled_sigterm:
+            self.on_handled_sigterm()
 
     def _record_interrupt(self, call_handler: functools.partial[object]) -> None:
         if self._interrupted_at is None:
@@ -267,7 +328,10 @@ class Termination:
         is_shared = self._is_sharded and self.has_default_interrupt
         is_unreleased = is_shared and not self._is_interrupt_released
         is_waiting = (self._is_in_step or is_unreleased) and not self._is_overdue
-        if self._timer is None and (self.is_exit_due or (is_waiting and self._deferred_calls)):
+        if self.is_exit_due and not self._is_timer_suspended:
+            self._exit_deadline = min(self._exit_deadline, time.monotonic() + MAX_STEP_WAIT_SECONDS)
+        has_timeout = self._is_exit_expected or (is_waiting and self._deferred_calls)
+        if self._timer is None and has_timeout and not self._is_timer_suspended:
             number = next(iter(self._deferred_calls), signal.SIGTERM)
             self._timer = threading.Timer(self._wait_seconds, self._interrupt_main_thread, [number])
             self._timer.daemon = True
@@ -283,16 +347,24 @@ class Termination:
 
     def _interrupt_main_thread(self, number: int) -> None:
         alignment, timer = self.alignment if self._is_sharded else None, self._timer
-        if alignment and timer and (self.is_exit_due or self.has_default_interrupt):
+        if alignment and timer and (self._is_exit_expected or self.has_default_interrupt):
             with alignment(self._deliver_overdue_signals):
                 if timer.finished.wait(ALIGNMENT_SECONDS):
                     return
-        self._is_overdue = self._is_timer_signal = True
+        self._is_overdue = True
+        # Otherwise only another rank's exit is due, and the program may have replaced the handler.
+        if not self._is_exit_postponed or self.is_exit_due or self._deferred_calls:
+            self._signal_main_thread(number)
+
+    def _signal_main_thread(self, number: int) -> None:
+        self._is_timer_signal = True
         signal.pthread_kill(threading.main_thread().ident or 0, number)
 
     def _deliver_overdue_signals(self) -> None:
         """The main thread calls it instead of waiting for the timer's signal."""
         self._is_overdue = True
+        if self._is_exit_postponed:
+            self.is_exit_due = True
         if self._timer:
             self._timer.cancel()
             self._timer.join()

@@ -171,12 +171,14 @@ def _load_version(runner: RoundRunner[SiteProgress], after: int | None) -> None:
     @termination.defer_exit(False)
     def fetch_and_load() -> None:
         progress = runner.progress
-        progress.fetch_version(after)
+        with runner.ranks.watch_termination():
+            progress.fetch_version(after)
         progress.session.prepare_load(progress.base)
         progress.start_merge()
         progress.session.load_version(progress.base, {})
 
-    runner.load_values(fetch_and_load)
+    with runner.ranks.share_termination_in_waits():
+        runner.load_values(fetch_and_load)
     runner.start_round()
 
 

@@ -4,8 +4,9 @@ import contextlib
 import pickle
 import secrets
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterator
 from concurrent.futures import wait
+from functools import partial
 from typing import Any, TypeVar, cast
 
 import torch
@@ -37,6 +38,7 @@ from blockfed.torch.termination import termination
 HEARTBEAT_SECONDS = 0.1
 LAST_WAIT_SECONDS = 60
 TERMINATION_POLL_SECONDS = 0.5
+BROADCAST_POLL_SECONDS = 0.005
 
 Result = TypeVar("Result")
 
@@ -68,6 +70,7 @@ class RankGroup:
         self._recorder: RankRecorder | None = None
         self._next_poll_at = 0.0  # of `share_termination`
         self._sent_flag: str | None = None  # likewise
+        self._is_polling = False  # in `share_termination_in_waits`
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
         if self.host_copy:
@@ -85,6 +88,8 @@ class RankGroup:
             key_prefix = self.run_on_owner(lambda: f"blockfed/{secrets.token_hex(8)}")
             self._store, is_sharded = RecordStore(self._group, key_prefix), bool(self.host_copy)
             self._recorder = RankRecorder(self._model, self._store, self.is_owner, is_sharded)
+            if not self.is_owner:  # before the program's handler can make the owner leave
+                termination.on_handled_sigterm = partial(self._store.set_flag, "sigterm")
             if self._group and is_sharded:
                 alignment = ExitAlignment(self._model, get_store(self._group), f"{key_prefix}/stop")
                 termination.alignment = alignment.watch_calls
@@ -98,6 +103,7 @@ class RankGroup:
 
     def close(self) -> None:
         if self._recorder:
+            termination.on_handled_sigterm = None
             self._recorder.close()
         if self.host_copy:
             termination.alignment = None
@@ -157,15 +163,25 @@ class RankGroup:
             raise
 
     def share_interrupt(self) -> None:
-        """Call it at each boundary. With shards, any rank's unhandled signal then ends them all."""
+        """Call it at each boundary. With shards, any rank's unhandled signal then ends them all.
+
+        If the owner has handled its own SIGTERM, the program has until another rank's deadline.
+        """
         if self.host_copy and self._group:
-            flags = termination.has_default_interrupt, termination.is_exit_due
+            flags = (
+                termination.has_default_interrupt,
+                termination.is_exit_due,
+                termination.is_past_exit_deadline,
+                self.is_owner and termination.is_requested and not termination.is_exit_due,
+            )
             counts = torch.tensor(flags, dtype=torch.int64, device="cpu")
             with record_failure(self._control_group):
                 distributed.all_reduce(counts, group=self._control_group)
-            interrupt_count, exit_count = counts.tolist()
+            interrupt_count, exit_count, late_count, handler_count = counts.tolist()
             termination.share_interrupt(bool(interrupt_count))
-            if exit_count and self.is_owner and not termination.is_requested:
+            if exit_count and handler_count:
+                termination.postpone_exit()
+            if exit_count and self.is_owner and (late_count or not termination.is_requested):
                 termination.record_remote_request(is_exit_due=True)
 
     def share_termination(self, is_leaving: bool = False) -> None:
@@ -189,6 +205,22 @@ class RankGroup:
             self._next_poll_at = time.monotonic() + TERMINATION_POLL_SECONDS
             if self._store.has_flag("exit"):
                 termination.record_remote_request(is_exit_due=True)
+
+    @contextlib.contextmanager
+    def share_termination_in_waits(self) -> Iterator[None]:
+        """The other ranks poll for the owner's results, as no handler runs in a collective."""
+        self._is_polling = not self.is_owner
+        try:
+            yield
+        finally:
+            self._is_polling = False
+
+    def watch_termination(self) -> contextlib.AbstractContextManager[None]:
+        """On the owner, raise `SystemExit` in the block after another rank's unhandled SIGTERM."""
+        if not (self._group and self._recorder):
+            return contextlib.nullcontext()
+        is_due = partial(self._store.has_flag, "exit")
+        return termination.poll_remote_request(is_due, TERMINATION_POLL_SECONDS)
 
     def wait_for_shards(self, leave_loop: Callable[[], None]) -> None:
         """Call it where ranks may arrive far apart, before a collective that no signal can end.
@@ -273,10 +305,19 @@ class RankGroup:
         """None, the result of most steps, takes a single collective."""
         has_value, values = torch.tensor([value is not None], device="cpu"), [value]
         with record_failure(self._control_group):
-            distributed.broadcast(has_value, self._ranks[0], self._control_group)
+            source, group = self._ranks[0], self._control_group
+            if work := distributed.broadcast(has_value, source, group, async_op=self._is_polling):
+                self._poll_broadcast(work)
             if has_value:
-                distributed.broadcast_object_list(values, self._ranks[0], self._control_group)
+                distributed.broadcast_object_list(values, source, group)
         return values[0]
+
+    def _poll_broadcast(self, work: Any) -> None:
+        with termination.suspend_timer():
+            while not work.is_completed():
+                self.share_termination()
+                time.sleep(BROADCAST_POLL_SECONDS)
+        work.wait()
 
 
 def _copy_error(error: BaseException) -> Any:
