@@ -22,8 +22,32 @@ A first fix exempted one link failure instead of one attempt, and failed one of 
 
 **Test.** `test_other_region_unmasks_the_sums_of_one_that_cannot_reach_the_mask_service` and the three tests after it in `tests/deterministic/test_region_blame.py`.
 
+## A longer outage beside a cut link
+
+**Found by** another model's test. It cut a link while the third region missed the mask service for 70 s. The retry failed too, so an end of the link was voided after about 55 s, and the sealed round was lost with that end's crashed sites.
+Before these fixes, the leader waited out that outage, but a lasting one stopped all rounds without any cut link, which is worse.
+
+**Cause.** Two mask failures counted as a permanent one, although the void can cost a whole round, of 600 s by default.
+
+**Fix.** For one round's duration after a round's first mask failure, a link suspends no group while an active group has failed only at the mask service. Machines are suspended as before, because that loses nothing.
+
+| In the simulation, with rounds of 600 s and an end's site crashed or restricted | Before | After |
+|---|---|---|
+| An outage of 70 s | A void, and blocks held after 176 s | No void, and a commit after 79 s |
+| An outage of 200 or 550 s | A void | No void, and a commit within 6 s of its end |
+
+**What failed.** A first version waited only in attempts that started with a recorded mask failure. With several machines in a region, a machine's suspension gets the link tried twice in a row, so an end was voided after 90 to 130 s.
+Waiting only for silent sites was rejected on paper: a site's poll can last 120 s. A fixed wait of minutes would stall rounds of a few seconds for that long after each suspension.
+
+**Cost.** If both faults last, each commit that meets them takes one more duration: 673 s with rounds of 600 s, so about half as many rounds commit. With rounds of 10 s, the commits' times were unchanged. A new leader starts the wait again.
+
+**Test.** `tests/deterministic/test_mask_outage_links.py`.
+
 ## Still open
 
-Another model's test cut a link while the third region missed the mask service for 70 s. The retry failed too, so an end of the link was voided after about 50 s, and the crashed sites' updates were lost.
-Before these fixes, the leader waited out that outage, but a lasting one stopped all rounds without any cut link, which is worse.
-With running restricted sites, no round commits while both faults last, before and after these fixes. No fix has been tried for either.
+Both have an expected failure in `tests/known_issues/test_regions.py`.
+
+- An outage that exceeds the duration still voids an end. So does the original case, with its rounds of 10 s.
+- If both faults last and both ends have restricted sites, rounds commit, but hold those sites' blocks. The seal precedes the failed transfer, and the suspended end's restricted site cannot resend elsewhere.
+  With rounds of 10 s, three or four rounds advance during each suspension. With rounds of 60 s, none of four did. With rounds of 600 s, the end returned during the extension, and was voided four times in 300 s.
+  A fix must exclude an end before the seal, or [relay the sums](bug-cut-link-turns.md). Neither was built.

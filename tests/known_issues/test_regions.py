@@ -16,10 +16,12 @@ from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.updates import submission
 from blockfed.testing import LocalCluster
 from tests.coordinator.test_tensor_residency import seal_updates
+from tests.deterministic import test_mask_outage_links as mask_outage
 from tests.deterministic import test_voided_resends as resends
 from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_accepted_updates import close_round
 from tests.deterministic.test_group_faults import accept_all_sites, list_workers
+from tests.deterministic.test_masked_rounds import get_hold_reasons
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
 from tests.deterministic.test_region_blame import block_links, list_uncounted_sites
@@ -209,7 +211,7 @@ def test_restricted_site_that_returns_after_a_failed_commit_counts_at_max_stalen
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a repeated mask failure is permanent"
+    strict=True, raises=AssertionError, reason="the outage exceeds the round's duration"
 )
 def test_cut_link_voids_no_region_during_the_third_regions_mask_outage():
     async def scenario(simulation):
@@ -226,3 +228,18 @@ def test_cut_link_voids_no_region_during_the_third_regions_mask_outage():
     result = run_scenario(scenario, is_masked=True, worker_locations=REGIONS)
 
     assert result.counts["voided_rounds"] == 0
+
+
+def test_restricted_sites_advance_a_block_beside_a_cut_link_and_a_permanent_mask_outage():
+    hold_reasons = []  # of the trunk, in two consecutive rounds
+
+    async def scenario(simulation):
+        versions = simulation.auditor.versions
+        await mask_outage.inject_faults(simulation)
+        await simulation.wait_until(lambda: len(versions) > 3, "two rounds commit", timeout=900)
+        hold_reasons.extend(get_hold_reasons(record).get("trunk") for record in versions[2:4])
+
+    allowed_regions = {"site-1": ("us",), "site-2": ("eu",), "site-6": ("asia",)}
+    mask_outage.run_masked_scenario(scenario, 60, allowed_regions=allowed_regions)
+
+    assert None in hold_reasons

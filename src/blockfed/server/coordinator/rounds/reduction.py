@@ -66,7 +66,7 @@ class Reducer:
         if names := sorted(sealed.round.last_batch_ids.keys() - assignments.keys()):
             raise RequestError(ErrorCode.MISSING_STATE, f"groups {names} have sums, but no workers")
         regions = {name: assignment.group.region for name, assignment in assignments.items()}
-        self._links.start_attempt(sealed.round.number)
+        self._links.start_attempt(sealed.round.number, sealed.settings.rounds.duration_seconds)
         candidates = select_roots(sealed, regions, self._links.count_failures())
         chunks = context.layout.chunks
         excluded_blocks = {chunks[i].block for i, name in candidates.items() if name is None}

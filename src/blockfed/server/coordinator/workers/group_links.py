@@ -42,18 +42,33 @@ class _Failure(NamedTuple):
         return set(map(_get_machine, self.ends))
 
 
+class _MaskOutage(NamedTuple):
+    round_number: int
+    started_at: float  # the round's first mask failure
+    group_names: set[str]  # those with a mask failure, and no later failure to read sums
+
+
 class GroupLinks:
     def __init__(self, groups: Mapping[str, WorkerGroup]) -> None:
         self._groups = groups
         self._failures: list[_Failure] = []
         self._mask_retry_round_number: int | None = None
         self._is_mask_retry_due = False
+        self._mask_outage = _MaskOutage(-1, 0, set())
+        self._is_mask_service_awaited = False
 
-    def start_attempt(self, round_number: int) -> None:
+    def start_attempt(self, round_number: int, duration_seconds: float) -> None:
         """Once per round, retry the groups with a mask failure before a link causes a suspension.
 
-        Without that limit, a permanent mask failure would prevent every suspension.
+        A group's suspension can lose the sealed round, so the retries before it continue for
+        `duration_seconds`. Without limits, a permanent mask failure would prevent every suspension.
         """
+        outage = self._mask_outage
+        self._is_mask_service_awaited = (
+            outage.round_number == round_number
+            and get_monotonic_time() < outage.started_at + duration_seconds
+            and any(self._groups[name].is_active for name in outage.group_names)
+        )
         self._is_mask_retry_due = self._mask_retry_round_number != round_number and any(
             f.is_mask_failure for f in self._failures
         )
@@ -70,6 +85,9 @@ class GroupLinks:
     def record_mask_failure(self, worker: WorkerInfo, round_number: int) -> None:
         """Avoid the group of `worker`, which got no mask sums, as a root until a link fails."""
         self._failures.append(_Failure((worker, worker), round_number, get_monotonic_time()))
+        if self._mask_outage.round_number != round_number:
+            self._mask_outage = _MaskOutage(round_number, get_monotonic_time(), set())
+        self._mask_outage.group_names.add(worker.group_name)
 
     def record_failure(self, error: RemoteTransferError, open_round: OpenRound) -> None:
         """Once no root avoids the link, suspend a machine. Suspend a group if that cannot help."""
@@ -80,6 +98,9 @@ class GroupLinks:
         # A mask failure may have ended, so its group is tried before this link is tried again.
         self._failures = [f for f in self._failures if not f.is_mask_failure] + [failure]
         self._expire_failures()
+        self._mask_outage.group_names.discard(error.caller.group_name)
+        if self._is_mask_service_awaited:  # else its limit of failed steps would suspend the group
+            self._groups[error.caller.group_name].failure_count = 0
         repeats = [f for f in self._failures if f.link == failure.link]
         if failure not in repeats or len(repeats) < MIN_FAILURE_COUNT:
             return
@@ -98,6 +119,8 @@ class GroupLinks:
             worker = max(ends, key=lambda end: self._count_partners(_get_machine(end)))
             pool = self._groups[worker.group_name].pool
             pool.suspend_machine(worker.worker_id, str(error), Fault.FAILED_REMOTE_LINK)
+        elif self._is_mask_service_awaited:
+            return
         elif sum(f in current for f in repeats) >= MIN_FAILURE_COUNT:
             name = min(
                 (end.group_name for end in common_ends or failure.ends),
