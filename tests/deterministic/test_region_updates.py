@@ -198,6 +198,41 @@ def test_sealed_members_that_cannot_use_another_region_hold_their_blocks():
     run_scenario(scenario, is_masked=True, allowed_regions={"site-5": ("eu",)})
 
 
+@pytest.mark.parametrize("region", ["asia", "us"], ids=["previous group", "new group"])
+def test_sealed_member_that_changed_its_group_counts_once_after_a_second_void(region):
+    """asia's only site resends to us. Neither void may fold it twice, or omit it."""
+
+    async def scenario(simulation):
+        def delay_commit(step, is_reply, *_):
+            return 1000 if step == masks.SEAL_ROUND.path and not is_reply else 0
+
+        async def void_group(name):
+            group = context.groups[name]
+            nodes = [node for node in simulation.cluster.workers if node.region == name]
+            for node in nodes:
+                node.crash()
+            await simulation.wait_until(lambda: not group.is_active, "the group is lost")
+            for node in nodes:
+                node.start()
+            await simulation.wait_until(lambda: group.is_active, "the group returns")
+            await simulation.wait_until(lambda: not open_round.has_lost_updates, "the resends")
+
+        number, context = await accept_all_sites(simulation), get_context(simulation)
+        open_round, observers = context.state_store.round, simulation.cluster.fabric.step_observers
+        simulation.auditor.faulty_regions.update(("asia", "us"))
+        observers.append(delay_commit)
+        await set_paused(simulation, False)
+        await simulation.wait_until(lambda: open_round.is_sealed, "the seal")
+        await void_group("asia")
+
+        await void_group(region)
+
+        observers.remove(delay_commit)
+        assert get_hold_reasons(await wait_for_record(simulation, number)) == {}
+
+    run_scenario(scenario, is_masked=True)
+
+
 def permit_deferral_voids(simulation, monkeypatch, policies):
     """Justify only a void that defers one site of `policies`, after all of them are accepted."""
 

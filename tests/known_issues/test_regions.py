@@ -243,3 +243,19 @@ def test_restricted_sites_advance_a_block_beside_a_cut_link_and_a_permanent_mask
     mask_outage.run_masked_scenario(scenario, 60, allowed_regions=allowed_regions)
 
     assert None in hold_reasons
+
+
+def test_cut_link_spares_the_only_region_that_reaches_the_mask_service():
+    commit_counts = []
+
+    async def scenario(simulation):
+        await mask_outage.inject_faults(simulation)
+        block_links(simulation, list_workers(simulation, "eu"), simulation.cluster.mask_nodes)
+        await asyncio.sleep(400)
+        commit_counts.append(len(simulation.auditor.versions) - 2)
+        simulation.cluster.fabric.blocked_until.clear()
+        await wait_for_record(simulation, 2)
+
+    mask_outage.run_masked_scenario(scenario, 10)
+
+    assert commit_counts[0] > 0

@@ -56,6 +56,7 @@ RECORD_TRANSITIONS = {
     (State.VOIDED, Event.RESTORE): State.VOIDED,  # from the keys of two feature levels
     (State.VOIDED, Event.EXPIRE): State.UNRECORDED,
     (State.SEALED, Event.VOID): State.LOST,
+    (State.SEALED, Event.ACCEPT): State.SEALED,  # only in batches that release 0.4.0 recorded
     (State.SEALED, Event.COMMIT): State.UNRECORDED,
     (State.LOST, Event.ACCEPT): State.SEALED,
     (State.LOST, Event.COMMIT): State.UNRECORDED,
@@ -160,7 +161,9 @@ class UpdateTable:
         """It overtakes its site's voided updates with the same or a lower base."""
         new = acceptance.update
         update = self.get_update(new.site, new.update_id)
-        self.apply_event(update, Event.ACCEPT, None if update.state is State.LOST else acceptance)
+        if update.state in SEALED_STATES:  # the seal fixes all but the group that has folded it
+            acceptance = self.members[new.site].replace(group_name=acceptance.group_name)
+        self.apply_event(update, Event.ACCEPT, acceptance)
         for other in list(self._by_site[new.site].values()):
             if other in self.voided and self.voided[other].update.base_version <= new.base_version:
                 self.apply_event(other, Event.EXPIRE)
