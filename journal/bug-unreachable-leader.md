@@ -23,4 +23,7 @@ Nothing committed for 200 s. It is a regression of this fix: release 0.4.0 recov
 **Suggested fix, untested.** Let it stand, and keep its term, once no version has committed for several terms of the others.
 Without that condition, a leader that no site reaches would commit empty versions again.
 
+**Why it was not built.** In the simulation, if sites can connect to that replica, they call it, and 48 versions with 192 updates commit in 200 s.
+If they cannot, and the rule is disabled, 48 versions commit with only 4 updates. Such empty versions make the sites' waiting updates stale, which is worse than no commit.
+
 **Test.** The expected failure `test_replica_that_nobody_calls_leads_if_no_other_can_commit`. Versions commit in it if the rule is disabled.
