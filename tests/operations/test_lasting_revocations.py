@@ -5,8 +5,9 @@ import shutil
 
 import pytest
 
-from blockfed import Client, Operator
+from blockfed import Client, Operator, RequestError
 from blockfed.client.revocations import read_revocations
+from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.membership import (
     LIST_SITES,
     REVOKE_CREDENTIAL,
@@ -18,6 +19,7 @@ from blockfed.protocol.membership import (
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
 from blockfed.server.worker.attestation import read_worker_attestation
+from blockfed.storage.records import write_record
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.tls import Credentials
 from tests.operations.harness import capture_error, run_command, start_cluster, submit_delta
@@ -100,6 +102,64 @@ def test_named_operator_repeats_its_revocation_after_the_loss_of_every_replica(t
 
         assert get_site_states(cluster) == {"a": "revoked"}
         assert is_revoked(replica, site)
+
+
+def restore_on_new_machine(cluster, backup_directory, revocations):
+    """Restore the only replica with `revocations` as its file. Returns the command's stderr."""
+    replica = cluster.replicas[0]
+    for node in cluster.nodes:
+        node.kill()
+    shutil.rmtree(replica.data_directory)
+    write_record(replica.directory / "revocations.json", revocations)
+    result = run_blockfed("restore", backup_directory, replica.directory, "--highest-version=0")
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+    return result.stderr
+
+
+@pytest.mark.parametrize("is_invited_again", [False, True])
+def test_site_revocation_outlasts_its_operators_revocation(tmp_path, is_invited_again):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        site, _ = map(cluster.enroll_site, "ab")
+        cluster.operator.add_operator("person", tmp_path / "person", role="operator", timeout=60)
+        run_command(cluster, "backup", tmp_path / "backup")
+        with Operator(tmp_path / "person") as person:
+            person.revoke_site("a", 60)
+        if is_invited_again:
+            cluster.operator.invite_sites([RosterEntry(name="a")], timeout=60)
+        cluster.operator.revoke_operator("person", 60)
+
+        revocations = read_revocations(cluster.federation_directory)  # as copied to `nodes/`
+        restore_on_new_machine(cluster, tmp_path / "backup", revocations)
+
+        assert is_revoked(cluster.replicas[0], site)
+        wait_until(lambda: get_site_states(cluster) == {"a": "revoked", "b": "enrolled"})
+
+
+def test_new_directory_repeats_the_revocation_of_an_unregistered_operator(tmp_path, caplog):
+    old_directory, new_directory = tmp_path / "person", tmp_path / "new-person"
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        site, _ = map(cluster.enroll_site, "ab")
+        run_command(cluster, "backup", tmp_path / "backup")
+        cluster.operator.add_operator("person", old_directory, role="operator", timeout=60)
+        with Operator(old_directory) as person:
+            person.revoke_site("a", 60)
+        stderr = restore_on_new_machine(cluster, tmp_path / "backup", RevocationList())
+        assert "also those that were added after the backup" in stderr
+
+        with Operator(old_directory) as person, pytest.raises(RequestError, match="not registered"):
+            person.get_status(60)
+        assert f"copy {old_directory / 'revocations.json'} into a new directory" in caplog.text
+        assert get_site_states(cluster) == {"a": "enrolled", "b": "enrolled"}
+
+        cluster.operator.add_operator("person", new_directory, role="operator", timeout=60)
+        shutil.copy(old_directory / "revocations.json", new_directory)
+        with Operator(new_directory) as person:
+            person.get_status(60)
+
+        assert get_site_states(cluster) == {"a": "revoked", "b": "enrolled"}
+        assert is_revoked(cluster.replicas[0], site)
 
 
 @pytest.mark.parametrize("has_witness", [False, True])

@@ -9,6 +9,7 @@ from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.revocations import read_revoked_ids, record_revocations
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import describe_validation_error
+from blockfed.operator.revocation import record_revoked_sites
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.announcements import ReplicaAddresses
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -96,4 +97,5 @@ def _revoke_ids(
     for credential_id in sorted(credential_ids):
         request = Revocation(name=name, credential_id=credential_id)
         operator.call(REVOKE_CREDENTIAL, request, timeout)
+        record_revoked_sites(operator, timeout)  # that operator can no longer repeat a revocation
         record_revocations(operator.directory, [credential_id])

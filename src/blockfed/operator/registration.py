@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import find_capacity_fault
+from blockfed.operator.revocation import record_revoked_sites
 from blockfed.operator.roster import check_letter_case
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.membership import (
@@ -22,6 +23,7 @@ def register_sites(
     batches = list(split_site_batches(sites))
     if batches[1:]:  # the leader validates one batch at a time
         _validate_sites(operator, sites, timeout)
+    record_revoked_sites(operator, timeout)  # a new record replaces a revoked site's credential ID
     for batch in batches:
         operator.call(ADD_SITES, batch, timeout)
         yield batch.sites

@@ -33,6 +33,13 @@ def remove_revoked_name(directory: Path, name: str) -> None:
     (directory / REVOKED_SITES_DIRECTORY_NAME / name).unlink(missing_ok=True)
 
 
+def record_revoked_sites(operator: OperatorSession, timeout: float | None) -> None:
+    """Add every revoked site's credential ID to `operator.directory`, whoever revoked it."""
+    sites = operator.get_registry(timeout).sites
+    if credential_ids := [site.credential_id for site in sites if site.state is SiteState.REVOKED]:
+        record_revocations(operator.directory, credential_ids)
+
+
 def revoke_sites(
     operator: OperatorSession, names: Iterable[str], timeout: float | None
 ) -> RevocationResult:
@@ -48,9 +55,7 @@ def revoke_sites(
         size = MAX_SITES_PER_REQUEST
         batches = (SiteNames(names=names[i : i + size]) for i in range(0, len(names), size))
         results = [operator.call(REVOKE_SITES, batch, timeout) for batch in batches]
-    sites = operator.get_registry(timeout).sites
-    revoked_sites = (site for site in sites if site.state is SiteState.REVOKED)
-    record_revocations(operator.directory, (site.credential_id for site in revoked_sites))
+    record_revoked_sites(operator, timeout)
     marker_directory = create_directory(operator.directory / REVOKED_SITES_DIRECTORY_NAME)
     for name in names:
         (marker_directory / name).touch()

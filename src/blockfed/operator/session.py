@@ -11,7 +11,7 @@ from cryptography import x509
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.fetch import fetch_profile
 from blockfed.client.reader import VersionReader
-from blockfed.client.revocations import read_revocations
+from blockfed.client.revocations import REVOCATIONS_FILE_NAME, read_revocations
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import SiteResult, Summaries
@@ -160,11 +160,25 @@ class OperatorSession(VersionReader):
         """
         revocations = await asyncio.to_thread(read_revocations, self.directory)
         if revoked_ids := set(revocations.revoked_credentials):
-            for site in (await self._leader.call(membership.LIST_SITES, Empty())).sites:
+            for site in await self._list_sites_for_revocations():
                 if site.credential_id in revoked_ids and site.state is not SiteState.REVOKED:
                     await self._leader.call(membership.REVOKE_SITE, SiteName(name=site.name))
                     logger.warning("site %r is revoked again; the cluster had lost that", site.name)
         self._has_repeated_revocations = True
+
+    async def _list_sites_for_revocations(self) -> Sequence[membership.SiteRecord]:
+        """Return the registry's sites. Warn if the cluster refuses this named operator."""
+        try:
+            return (await self._leader.call(membership.LIST_SITES, Empty())).sites
+        except RequestError as error:
+            if error.code is ErrorCode.FORBIDDEN and self._network.credentials.peer.access:
+                logger.warning(
+                    "a refused operator cannot repeat its revocations of sites; after a restore, "
+                    "copy %s into a new directory from `blockfed operator add --role operator`, "
+                    "and run `blockfed status` with that directory before the rounds resume",
+                    self.directory / REVOCATIONS_FILE_NAME,
+                )
+            raise
 
     async def _serve_calls(self, started: Future[asyncio.AbstractEventLoop]) -> None:
         if self._network.credentials.peer.access:

@@ -180,13 +180,13 @@ def _warn_of_later_changes(number: int, actions: Sequence[Action]) -> None:
 
 def _warn_of_named_revocations(state: ClusterState) -> None:
     records = state.active_operators.values()
-    if names := [r.name for r in records if r.access.role is OperatorRole.OPERATOR]:
-        logger.warning(
-            "if every replica's machine is new, only the directories of the operators %s have "
-            "their revocations since the backup; have each run `blockfed status` before the rounds "
-            "resume",
-            format_names(names, len(names)),
-        )
+    names = [r.name for r in records if r.access.role is OperatorRole.OPERATOR]
+    logger.warning(
+        "if every replica's machine is new, only the named operators' directories have their "
+        "revocations since the backup; have each run `blockfed status` before the rounds resume, "
+        "also those that were added after the backup, which lists %s",
+        format_names(names, len(names)) if names else "none",
+    )
 
 
 def _get_user_name() -> str:
