@@ -24,6 +24,7 @@ parser.add_argument("directory", type=Path)
 for name, default in {"seed": 1, "sites": 200, "round-seconds": 8, "seconds": 420}.items():
     parser.add_argument(f"--{name}", type=int, default=default)
 parser.add_argument("--regions", action="store_true")
+parser.add_argument("--min-cut-seconds", type=int, default=0, help="of a region's cut")
 options = vars(parser.parse_args())
 directory, generator = options.pop("directory").absolute(), random.Random(options["seed"])
 record_event = functools.partial(workload.append_event, directory / "faults.jsonl")
@@ -101,6 +102,8 @@ def inject_fault(fault):
             shutil.rmtree(node.data_directory)
     started_at, has_majority = time.time(), target not in ("all", "replicas")
     has_progress = wait_for_commit() if has_majority else time.sleep(options["round_seconds"] + 3)
+    if fault == "cut_region":
+        time.sleep(max(0, started_at + options["min_cut_seconds"] - time.time()))
     fields = {"started_at": started_at, "ended_at": time.time(), "has_progress": has_progress}
     cluster.heal()
     for node in nodes:
