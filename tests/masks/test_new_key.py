@@ -5,8 +5,9 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pytest
 
-from blockfed import Client
+from blockfed import Client, PolicyError
 from blockfed.operator.masks import MaskAdministrator
 from blockfed.site.privacy.mask_setup import set_up_masking
 from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
@@ -61,6 +62,25 @@ def test_retries_after_a_new_key_count_with_the_first_submissions(tmp_path):
 
     assert get_hold_reasons(record) == {}
     assert (record.manifest.number, len(record.ledger.updates)) == (1, 4)
+
+
+@pytest.mark.xfail(strict=True, raises=PolicyError, reason="docs/known-issues.md")
+def test_retry_of_a_counted_update_before_the_site_accepts_a_new_key(tmp_path):
+    tensors, counts = {"weight": np.full(100, 0.01, np.float32)}, {"trunk": 100}
+    with create_cluster(tmp_path) as cluster, Client(cluster.enroll_site("site-0")) as client:
+        base = client.fetch_version(timeout=TIMEOUT)
+        first = client.submit_update(base, tensors, counts, timeout=TIMEOUT)
+        directories = [cluster.enroll_site(f"site-{index}") for index in (1, 2)]
+        for directory in directories:
+            submit_update(directory)
+        cluster.close_round(TIMEOUT)
+        outcome = first.wait(TIMEOUT)
+        replace_mask_key(cluster, directories)
+        for directory in directories:  # their commit shows that the leader has the new key
+            submit_update(directory)
+        cluster.close_round(TIMEOUT)
+
+        assert client.submit_update(base, tensors, counts, timeout=TIMEOUT).wait(TIMEOUT) == outcome
 
 
 def test_retry_does_not_share_the_late_withdrawal_of_a_resumed_update(tmp_path, monkeypatch):
