@@ -6,7 +6,7 @@ import pytest
 import torch
 from torch import nn
 
-from blockfed.torch.loops.examples import ExampleCounter
+from blockfed.torch.loops.examples import ExampleCounter, convert_step_examples
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
 from tests.torch_adapter.models import make_version
 from tests.torch_adapter.test_known_counts import LABEL_CONFIG
@@ -65,3 +65,15 @@ def test_head_has_no_example_of_an_uncounted_label_in_a_sorted_data_set():
     counter.count_step({"xray": 2700})  # only the last 300 rows have the label
 
     assert counter.compute_known_counts(["head"]) == {"head": 0}
+
+
+@expect_failure("one number counts for every declared modality and block")
+@pytest.mark.parametrize(("key", "block"), [("head", "head"), ("xray", "xray")])
+def test_number_is_no_count_of_a_modality_or_block_that_few_rows_have(key, block):
+    config = LABEL_CONFIG.replace('["xray"], labels', '["report"], labels')
+    schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, config)
+    counter = ExampleCounter(SimpleNamespace(schema=schema, permitted_blocks=()))
+    counter.example_counts = counts = {"report": 1000, key: 40}
+    counter.count_step(convert_step_examples(64, counts), counter.list_partial_labels(counts))
+
+    assert counter.compute_known_counts([block])[block] < 20

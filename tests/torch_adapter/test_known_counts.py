@@ -120,7 +120,7 @@ def test_estimate_for_unshuffled_rows_raises_before_training(directory, sampler)
 def test_only_shuffled_rows_count_beyond_the_certain_part(sampler, expected_count):
     shares = BatchCounter(DataLoader(range(3000), sampler=sampler)).compute_shares(COUNTS)
 
-    assert shares.discount_estimate("xray", 270) == expected_count
+    assert shares.discount_estimate("xray", {"report": 2700, "xray": 270}) == expected_count
 
 
 def test_sampler_without_a_share_raises_before_training(directory):

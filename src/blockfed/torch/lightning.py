@@ -58,6 +58,7 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         super().__init__(*arguments, **options)
         self._count_examples, self._is_estimated = count_examples, count_examples is None
         self._step_examples: Counter[str] = Counter()  # of this rank
+        self._counted_keys: set[str] = set()  # that `count_examples` has returned on any rank
 
     def setup(self, trainer: Trainer, pl_module: LightningModule, stage: str) -> None:
         if self._is_in_site_call:
@@ -176,10 +177,24 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         keys = sorted(self.site.example_counts)
         if unknown_keys := counts.keys() - keys:
             raise ValueError(f"count_examples returned {sorted(unknown_keys)}; expected {keys}")
-        totals = torch.tensor([counts[key] for key in keys])
+        totals = torch.tensor([[counts[key], int(key in counts)] for key in keys])
         if trainer.world_size > 1:
             totals = trainer.strategy.reduce(totals.to(trainer.strategy.root_device), None, "sum")
-        return dict(zip(keys, totals.tolist(), strict=True))
+        rows = dict(zip(keys, totals.tolist(), strict=True))
+        self._counted_keys.update(key for key, (_, rank_count) in rows.items() if rank_count)
+        labels = self._list_estimated_labels()
+        return {key: count for key, (count, _) in rows.items() if key not in labels}
+
+    def _list_estimated_labels(self) -> set[str]:
+        """Return the uncounted labels whose declared share holds for the loader's order."""
+        assert self.site is not None
+        if not (self._counted_keys and self.site._ranks.is_owner):
+            return set()
+        examples, counts = self.site._runner.progress.limiter.examples, self.site.example_counts
+        labels = examples.labels - self._counted_keys
+        shares = self.batch_counter.compute_shares(counts)
+        is_shuffled = shares.is_shuffled and shares.counts == counts
+        return labels if is_shuffled else labels - examples.list_partial_labels(counts)
 
 
 def _record_sigterm(connector: Any, number: int, _: object) -> None:

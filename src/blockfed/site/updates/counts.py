@@ -30,7 +30,7 @@ def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> d
     if max(counts.values()) > MAX_EXAMPLE_COUNT:
         raise ExampleCountError(f"example_counts={counts} has a count above {MAX_EXAMPLE_COUNT}")
     explicit_blocks = list_explicit_blocks(schema, counts)
-    modalities = counts.keys() - explicit_blocks - _list_labels(schema)
+    modalities = counts.keys() - explicit_blocks - list_labels(schema)
     largest_count = max([counts[key] for key in modalities] or counts.values())
 
     def compute_count(block: BlockConfig) -> int:
@@ -47,12 +47,12 @@ def compute_block_counts(schema: Schema, example_counts: Mapping[str, int]) -> d
 def list_explicit_blocks(schema: Schema, counts: Mapping[str, int]) -> set[str]:
     """Return the keys of `counts` that name a block, and neither a modality nor a label."""
     block_names = counts.keys() & {block.name for block in schema.blocks}
-    return block_names.difference(list_modalities(schema.blocks), _list_labels(schema))
+    return block_names.difference(list_modalities(schema.blocks), list_labels(schema))
 
 
 def validate_counts(schema: Schema, argument: str, counts: Mapping[str, int]) -> dict[str, int]:
     """A federation that started without modalities accepts any key as the name of its examples."""
-    modalities, labels = list_modalities(schema.blocks), _list_labels(schema)
+    modalities, labels = list_modalities(schema.blocks), list_labels(schema)
     block_names = {block.name for block in schema.blocks}
     has_modalities = any(
         b.modalities for b in schema.blocks if b.name not in schema.appended_blocks
@@ -72,7 +72,7 @@ def add_modality_counts(schema: Schema, counts: Mapping[str, int]) -> dict[str, 
     for block in schema.blocks:
         for modality in block.modalities if block.name in counts else ():
             implied[modality] = max(implied.get(modality, 0), counts[block.name])
-    labels = _list_labels(schema)
+    labels = list_labels(schema)
     return implied | {key: count for key, count in counts.items() if key not in labels}
 
 
@@ -135,6 +135,6 @@ def validate_count(label: str, count: int) -> int:
     raise ExampleCountError(f"{label} must be a non-negative integer, not {count!r}")
 
 
-def _list_labels(schema: Schema) -> set[str]:
+def list_labels(schema: Schema) -> set[str]:
     labels = {label for block in schema.blocks for label in block.labels}
     return labels.difference(list_modalities(schema.blocks))

@@ -176,7 +176,8 @@ class ContinuousSite:
 
         It never waits for the network. The next update reports the last value of each metric.
         `example_count` gives this step's examples on all ranks, for the example threshold and
-        `max_local_epochs`: one number for every modality, or a mapping by modality or block.
+        `max_local_epochs`: one number for every modality, or a mapping by modality, label or
+        block. A number does not count a label that only some rows have.
         After `AmbiguousTrainingError`, training can continue with other `example_counts`.
         After a SIGTERM that the program does not handle, it raises `SystemExit` on every rank.
         """
@@ -201,7 +202,7 @@ class ContinuousSite:
         step_seconds = started_at - self._step_started_at
         termination.finish_step(step_seconds)
         action = self._ranks.run_on_owner(
-            lambda: self._merger.count_step(self.example_counts, step_counts, step_seconds)
+            lambda: self._merger.count_step(self.example_counts, example_count, step_seconds)
         )
         if action is not None:
             with self._runner.modes.enter_load_modes(self._ranks):

@@ -14,6 +14,7 @@ from torch.utils.data import BatchSampler
 from blockfed.site.updates.counts import (
     add_modality_counts,
     list_explicit_blocks,
+    list_labels,
     validate_count,
     validate_counts,
 )
@@ -57,11 +58,13 @@ class RowShares(NamedTuple):
         count = self.counts.get(key, 0)
         return self.row_count - count if count and len(self.counts) > 1 else 0
 
-    def discount_estimate(self, key: str, estimate: int) -> int:
-        """Return the certain part of `estimate`, or for shuffled rows its Chernoff lower bound."""
+    def discount_estimate(self, key: str, estimates: Mapping[str, int]) -> int:
+        """Return the certain part of `key`'s estimate, or for shuffled rows its Chernoff bound."""
+        estimate = estimates.get(key, 0)
         if not (missing_count := self.count_missing_rows(key)):
             return estimate
-        drawn_row_count = estimate * self.row_count // self.counts[key]
+        common_key = max(self.counts, key=self.counts.__getitem__)  # has the least rounding error
+        drawn_row_count = estimates.get(common_key, 0) * self.row_count // self.counts[common_key]
         margin = math.sqrt(-2 * math.log(MAX_OVERESTIMATE_PROBABILITY) * estimate)
         probable_count = int(estimate - margin) if self.is_shuffled else 0
         return max(0, probable_count, min(estimate, drawn_row_count - missing_count))
@@ -78,15 +81,21 @@ class ExampleCounter:
         self.row_shares: RowShares | None = None  # from which the steps' counts are estimated
         self.example_counts: Counts = {}  # that the site declared last
         self._schema = schema = binding.schema
+        self.labels = list_labels(schema)
         self._is_warning_due = any(
             schema.tensors[name].block in binding.permitted_blocks for name in schema.token_tables
         )
 
-    def count_step(self, counts: Counts) -> None:
+    def list_partial_labels(self, example_counts: Mapping[str, int]) -> set[str]:
+        """Return the labels that only some of the declared examples have."""
+        labels = self.labels & example_counts.keys()
+        return {x for x in labels if example_counts[x] < max(example_counts.values())}
+
+    def count_step(self, counts: Counts, uncounted_labels: Collection[str] = ()) -> None:
         counts = validate_counts(self._schema, "example_count", counts)
-        self.step_counts = _add_counts(
-            self.step_counts, counts | add_modality_counts(self._schema, counts)
-        )
+        counts |= add_modality_counts(self._schema, counts)
+        counts = {key: count for key, count in counts.items() if key not in uncounted_labels}
+        self.step_counts = _add_counts(self.step_counts, counts)
         if self._is_warning_due and not counts:
             self._is_warning_due = False
             logger.warning(
@@ -125,7 +134,7 @@ class ExampleCounter:
             keys = [block.name] if is_named else [*block.modalities, *block.labels]
             own_counts = {key: counts.get(key, 0) for key in keys}
             if shares:
-                own_counts = {k: shares.discount_estimate(k, n) for k, n in own_counts.items()}
+                own_counts = {key: shares.discount_estimate(key, counts) for key in keys}
             for label in own_counts.keys() & set(block.labels) - counts.keys():
                 own_counts[label] = self._estimate_label_count(label, block.name, counts)
             largest_count = max(counts.values(), default=0)
@@ -140,7 +149,8 @@ class ExampleCounter:
             return 0
         count = min(row_count, sizes.get(label, sizes.get(block, 0)))
         shares = RowShares(row_count, {key: row_count, label: count}, is_shuffled=True)
-        return shares.discount_estimate(label, counts[key] * count // row_count)
+        estimates = {key: counts[key], label: counts[key] * count // row_count}
+        return shares.discount_estimate(label, estimates)
 
     def compute_trained_counts(
         self, example_counts: Mapping[str, int], blocks: Mapping[str, int]

@@ -20,7 +20,7 @@ from blockfed.site.privacy.policy import PolicyError
 from blockfed.site.submission.cancellation import UpdateCancelledError
 from blockfed.site.training_script import TrainingScript
 from blockfed.site.updates.counts import list_explicit_blocks, validate_step_count
-from blockfed.torch.loops.examples import StepExamples, convert_step_examples
+from blockfed.torch.loops.examples import StepExamples
 from blockfed.torch.loops.failed_runs import end_failed_run
 from blockfed.torch.loops.held_restore import HeldRestore
 from blockfed.torch.loops.newest_steps import find_newest_steps
@@ -261,14 +261,14 @@ class TrainingRound:
         """Call this after each optimizer step, so that `max_local_epochs` can limit the update.
 
         `example_counts` is as in `submit`. `example_count` gives this step's examples: one number
-        for every modality, or a mapping by modality or block. After a SIGTERM that the program does
-        not handle, it raises `SystemExit`.
+        for every modality, or a mapping by modality, label or block. A number does not count a
+        label that only some rows have. After a SIGTERM that the program does not
+        handle, it raises `SystemExit`.
         """
         runner = self._runner
 
         def count_step() -> dict[str, str] | None:
-            step_counts = convert_step_examples(example_count, example_counts)
-            runner.progress.limiter.count_step(example_counts, step_counts)
+            runner.progress.limiter.count_step(example_counts, example_count)
             return runner.progress.find_due_blocks() or None  # None takes a single collective
 
         self._verify_round()

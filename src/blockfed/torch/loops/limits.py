@@ -16,7 +16,12 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.config import BlockConfig
 from blockfed.model.schema import format_names
 from blockfed.site.updates.counts import add_modality_counts, list_explicit_blocks
-from blockfed.torch.loops.examples import Counts, ExampleCounter
+from blockfed.torch.loops.examples import (
+    Counts,
+    ExampleCounter,
+    StepExamples,
+    convert_step_examples,
+)
 from blockfed.torch.loops.session import SiteSession
 from blockfed.torch.module.binding import TRAINED_KINDS, select_tensors
 from blockfed.torch.optim.dp_guard import allow_changes
@@ -58,11 +63,15 @@ class TrainingLimiter:
     def example_counts(self, counts: Counts) -> None:
         self.examples.example_counts = counts
 
-    def count_step(self, example_counts: Mapping[str, int], step_counts: Counts) -> None:
+    def count_step(self, example_counts: Mapping[str, int], example_count: StepExamples) -> None:
+        step_counts = convert_step_examples(example_count, example_counts)
+        uncounted_labels: set[str] = set()
         if privacy := self._session.privacy:
             privacy.validate_example_counts(example_counts)
             step_counts = privacy.validate_step_counts(step_counts)
-        self.examples.count_step(step_counts)
+        elif step_counts and not isinstance(example_count, Mapping):  # one number counts rows
+            uncounted_labels = self.examples.list_partial_labels(example_counts)
+        self.examples.count_step(step_counts, uncounted_labels)
         self._exceeded_blocks.update(self.limited_blocks)
         self.example_counts = dict(example_counts)
         if not step_counts:

@@ -19,6 +19,7 @@ from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.privacy.policy import read_policy
 from blockfed.site.rounds import RoundInfo
 from blockfed.site.submission.cancellation import UpdateCancelledError
+from blockfed.torch.loops.examples import StepExamples
 from blockfed.torch.loops.round_state import CARRY_FACTOR
 from blockfed.torch.loops.session import convert_metrics
 from blockfed.torch.loops.snapshot_progress import SnapshotProgress
@@ -62,11 +63,11 @@ class Merger:
         return transfer is not None and transfer.result.done()
 
     def count_step(
-        self, example_counts: Mapping[str, int], step_counts: dict[str, int], step_seconds: float
+        self, example_counts: Mapping[str, int], example_count: StepExamples, step_seconds: float
     ) -> StepAction | None:
         """Return what every rank must do before the next step."""
         self._client.record_training(step_seconds)
-        self._limiter.count_step(example_counts, step_counts)
+        self._limiter.count_step(example_counts, example_count)
         self._has_counted_step |= bool(self._limiter.examples.step_counts)
         if not self._has_step and (message := self._describe_uncounted_steps()):
             logger.error("%s; otherwise the first update raises ConfigurationError", message)

@@ -74,6 +74,7 @@ class SnapshotProgress(SiteProgress):
             )
         weights, blocks = update.selection.example_counts, update.parameter_blocks
         trained_counts = examples.compute_trained_counts(example_counts, weights)
+        examples.example_counts = examples.example_counts or dict(example_counts)  # without a step
         known_counts = examples.compute_known_counts(weights)
         update = replace(update, trained_counts=trained_counts, known_counts=known_counts)
         self._example_counts = dict(example_counts)

@@ -1,0 +1,26 @@
+# `min_example_count` miscounted a head with a label
+
+**Found by** an independent test of the PyTorch adapter, by a model. The last two are regressions from [the earlier fixes](bug-unknown-example-counts.md).
+
+| Symptom, with a minimum of 20 | Cause | Fix |
+|---|---|---|
+| A head of 5 labelled examples was sent after two steps with `example_count=32`. Release 0.4.0 has it too. | The number counted for every declared key. | It does not count for a label whose declared count is below the largest. That label gets the bound of its declared share. |
+| With 40 of 1,000 rows labelled and `drop_last=True`, `join_federation` never sent an update. | The drawn rows were derived from the label's rounded estimate: 975 instead of 992, so 15 examples were certain instead of 32. | They are derived from the most frequent key, also for a trainer's estimate. |
+| Lightning's callback sent nothing if `count_examples` omitted the label. | Every declared key got a count, so the label was counted as 0. | A label that no rank's function has returned is uncounted, if the loader shuffles uniformly or every row has the label. |
+
+The third fix is safe for a function that omits the key only in batches without the label: its first labelled batch makes the count exact.
+A job without a step now also has the declared counts for that estimate, or the first fix would have withheld its resumed progress.
+
+**Not chosen.** Removing the label in `convert_step_examples` would change a metric's count, and the comparison with a privacy budget's expected counts.
+Distrusting every label count that equals the row count would refuse a program that draws only labelled rows and says so.
+Estimating the label for an unshuffled Lightning loader would pass a head of one example in a sorted data set.
+
+**Cost.** A loop with one number and a partial label needs an estimate of 62 for a minimum of 20, or a mapping. Labels are in no declared trained count, so the example threshold is unaffected.
+
+**Still open.**
+
+- A number counts for a modality or a block name that only some rows have. It may be true there, as with one loader for each modality, and a lower count would change what the site declares for the example threshold.
+- `join_federation` accumulates nothing after a refusal. With 100 of 1,000 rows labelled and uncounted, half an epoch has the bound 12, so the program must count the label.
+- Progress that 0.4.0 saved keeps the label count of that release: the number, or Lightning's 0.
+
+**Tests.** `tests/torch_adapter/test_label_counts.py`, and the expected failure in `tests/known_issues/test_unproven_training.py`.
