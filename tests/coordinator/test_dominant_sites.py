@@ -6,8 +6,11 @@ import pytest
 
 from blockfed.model.config import Settings
 from blockfed.model.ledger import BlockHealth, HoldReason, Ledger
+from blockfed.model.manifest import BlockEntry
 from blockfed.model.schema import TensorKind
+from blockfed.model.version import VersionRecord
 from blockfed.server.coordinator.rules import dominant_sites
+from blockfed.server.coordinator.rules.round import OpenRound
 from tests.coordinator.test_guard import BLOCK, LAYOUT, create_update
 
 LIMITS = SimpleNamespace(min_contributors=3, max_weight_share=0.8)
@@ -111,6 +114,19 @@ def test_hold_for_another_reason_does_not_count():
     headers = create_headers(1000, 50, 50, 50, 500)
 
     assert run_rounds([[], headers[:4], headers]) == [(TOO_FEW, []), (WITHHELD, []), (None, [])]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="consecutive_holds counts the holds of every reason"
+)
+def test_hold_for_another_reason_does_not_count_below_feature_level_5():
+    entries = {BLOCK.name: BlockEntry(revision=0, contributor_count=0, chunks=())}
+    ledger = Ledger()
+    for reason in (TOO_FEW, WITHHELD):
+        parent = VersionRecord.build(None, "0" * 64, entries, ledger, 0)
+        ledger = OpenRound(LAYOUT, parent).build_ledger({}, (), {BLOCK.name: reason})
+
+    assert not dominant_sites.find_withheld_sums(ledger)
 
 
 def test_no_site_is_refused_if_the_others_would_not_advance_the_block():

@@ -97,8 +97,8 @@ def describe_withholding(
         else:
             continue
         return (
-            f"site {header.site!r} {'has held' if has_held else 'would hold'} block {block!r} for "
-            f"all sites, because {cause}, so this round runs without it; {remedy}"
+            f"site {header.site!r} would hold block {block!r} for all sites, because {cause}, "
+            f"so this round runs without it; {remedy}"
         )
     return None
 
