@@ -80,11 +80,34 @@ A sequence counts in one class, so removing the first exposed others. No measure
 
 **Cause.** `score` and `score_corrected` were two columns of one report, so neither was compared with the other. Without bins they have no nested cells, but their means gave the one corrected value.
 
-**Fix.** A new summary is omitted if its column differs from another of the report in 1 to 10 rows, appended ones included. Equal counts and wholly suppressed summaries reveal nothing, so they are exempt.
+**Fix.** A new summary is omitted if its column differs from another of the report in 1 to 10 rows, appended ones included. Equal counts are exempt, and so is a summary without a category, a bin or a standard deviation above 0.
 
-**Cost.** In 20 tables of 14 independent flags, it omits 10, 6 and 1 of 280 with 24, 30 and 40 rows, and none with 60, 150 or 1,000.
-Rows are compared only if the counts are similar. With 60 rare flags, where they always are, a report took 0.23 instead of 0.22 CPU seconds for 3,000 rows, and 7.7 instead of 5.4 for 100,000, in one run each.
+An independent test of the first version, by a model, found a regression and six more leaks.
+
+- **Rare flags omitted other features.** Only wholly suppressed summaries were exempt, and the cost was measured only on Booleans without missing values. A rare 0/1 number keeps the cell `(present)`, and a rare Boolean can keep `(missing)`.
+  Exempting those two cells was not enough: constant columns with a few missing values each still omitted one another, 28 of 280 at 60 rows. A constant's changed copy has a rare value, and so no moments.
+- **Three copies had another type:** float32, 0/1 for Booleans, and strings for numbers. A category is now compared with a number as the number that it spells, and at the precision of float32 if either column has it.
+  Rounding every column would miss a correction of large integers.
+- **One copy preceded a feature whose summary from 0.4.0 was sent again.** That summary now counts as sent from the start, as the others do.
+- **Two copies lacked rows,** one in the middle or those with missing values. They stay open, because rows are compared by index. An alignment of the rows was not tried.
+
+**Cost.** Omitted features of 280, in 20 tables of 14 columns, with the first version's in parentheses. Without the rule, none is omitted.
+
+| Rows | 24 | 30 | 40 | 60 | 100 | 200 | 1,000 |
+|---|---|---|---|---|---|---|---|
+| Independent 0/1 numbers, prevalences of 0.2% to 18% | 0 (210) | 0 (230) | 0 (226) | 0 (213) | 0 (168) | 0 (115) | 0 (7) |
+| The same, each with 3% missing | 0 (157) | 0 (138) | 0 (105) | 0 (57) | 0 (19) | 0 | 0 |
+| The same as Booleans, with 30% of the rows missing | 0 | 0 (8) | 0 (144) | 0 (230) | 0 (187) | 0 (145) | 0 (17) |
+| Sparse Poisson counts | 0 (233) | 0 (203) | 0 (182) | 0 (135) | 0 (72) | 0 (20) | 0 |
+| Ages, measurements, scores, categories and constants | 0 (19) | 0 (20) | 0 (20) | 0 (18) | 0 (13) | 0 | 0 |
+| Independent Booleans, prevalences of 20% to 60% | 12 (12) | 20 (20) | 3 (3) | 0 | 0 | 0 | 0 |
+| 0/1 thresholds of normal variables with a correlation of 0.5 | 0 (227) | 0 (229) | 7 (211) | 5 (162) | 1 (98) | 0 (21) | 0 |
+
+The remaining ones differ from another flag in under 11 rows, as a copy does.
+With 60 rare flags of 30,000 rows, the summaries took 1.6 instead of 0.9 CPU seconds for Booleans, and 0.6 instead of 0.4 for numbers, in one run each.
 
 **Still open.** The other classes need the history to identify a column. `{a: 40, k: 70}` followed by `{k: 41}` has the same counts whether `k` has changed or now names the first column.
 
 **Tests.** `test_changed_copy_in_the_same_report_is_omitted` and `test_only_known_issues_reveal_a_small_change` failed before.
+`test_rare_flag_omits_no_other_feature` and `test_changed_copy_beside_a_summary_of_release_040_is_omitted` fail with the first version.
+The copies without some rows are the expected failures `test_copy_without_a_middle_row_reveals_no_value` and `test_changed_copy_without_the_missing_values_reveals_no_value`.

@@ -81,6 +81,22 @@ def test_changed_copy_in_another_order_reveals_no_value(tmp_path):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_copy_without_a_middle_row_reveals_no_value(tmp_path):
+    scores = [index % 12 for index in range(200)]
+    features = {"score": scores, "filtered": scores[:55] + scores[56:]}
+
+    assert len(prepare_report(tmp_path, {"xray": 200}, features, None).report.features) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_changed_copy_without_the_missing_values_reveals_no_value(tmp_path):
+    scores = [None if index % 5 == 1 else index % 12 for index in range(200)]
+    features = {"score": scores, "corrected": [7, *(x for x in scores[1:] if x is not None)]}
+
+    assert len(prepare_report(tmp_path, {"xray": 200}, features, None).report.features) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
 def test_feature_that_is_computed_from_two_others_reveals_no_small_cell(tmp_path):
     indexes = np.arange(200)
     left, right = indexes < 40, (indexes >= 39) & (indexes < 80)

@@ -104,6 +104,7 @@ def test_only_known_issues_reveal_a_small_change():
 
 
 SCORES = [index % 12 for index in range(200)]
+CORRECTED_SCORES = [7, *SCORES[1:]]
 
 
 @pytest.mark.parametrize(
@@ -118,12 +119,49 @@ SCORES = [index % 12 for index in range(200)]
         (SCORES, [1, 0, *SCORES[2:]], True),
         ([x < 3 for x in range(200)], [x > 195 for x in range(200)], True),  # both suppressed
         ([x < 40 for x in range(200)], [1 < x < 43 for x in range(200)], False),
+        (np.divide(SCORES, 10), np.divide(CORRECTED_SCORES, 10).astype(np.float32), False),
+        (np.divide(SCORES, 10), np.divide(SCORES, 10).astype(np.float32), True),
+        (np.add(SCORES, 2**30), np.add(CORRECTED_SCORES, 2**30), False),  # equal in float32
+        ([x < 40 for x in range(200)], [int(x < 41) for x in range(200)], False),
+        ([x < 40 for x in range(200)], [int(x < 40) for x in range(200)], True),
+        (SCORES, [str(x) for x in CORRECTED_SCORES], False),
+        ([str(x) for x in CORRECTED_SCORES], SCORES, False),
+        (SCORES, [f"grade {x}" for x in SCORES], True),
+        ([None, *[0] * 199], [*[0] * 198, None, None], True),  # constants
     ],
 )
 def test_changed_copy_in_the_same_report_is_omitted(tmp_path, first, second, is_sent):
     report = prepare_report(tmp_path, {"xray": 200}, {"a": first, "b": second}, None).report
 
     assert list(report.features) == ["a", "b"][: 1 + is_sent]
+
+
+@pytest.mark.parametrize(("value_type", "missing_count"), [(int, 0), (int, 60), (bool, 60)])
+@pytest.mark.parametrize(
+    "positive_indexes", [(range(4), range(100, 105)), (range(4), ()), (range(7), range(15))]
+)
+@pytest.mark.parametrize("names", ["ab", "ba"])
+def test_rare_flag_omits_no_other_feature(
+    tmp_path, value_type, missing_count, positive_indexes, names
+):
+    columns = [[value_type(x in indexes) for x in range(200)] for indexes in positive_indexes]
+    features = {name: columns["ab".index(name)] + [None] * missing_count for name in names}
+
+    assert prepare_report(tmp_path, {"xray": 260}, features, None).report.features.keys() == {*"ab"}
+
+
+@pytest.mark.parametrize("change_count", range(1, MIN_CELL_COUNT))
+def test_changed_copy_of_a_constant_has_no_moments(tmp_path, change_count):
+    features = {"a": [0] * 200, "b": [x + 1 if x < change_count else 0 for x in range(200)]}
+
+    assert not prepare_report(tmp_path, {"xray": 200}, features, None).report.features["b"].moments
+
+
+@pytest.mark.parametrize("names", ["ab", "ba"])
+def test_changed_copy_beside_a_summary_of_release_040_is_omitted(tmp_path, names):
+    write_legacy_flag(tmp_path, 40)
+
+    assert report_flags(tmp_path, {name: {"a": 40, "b": 41}[name] for name in names}) == {"a": 40}
 
 
 def test_summary_of_release_040_between_two_upgrades_is_compared(tmp_path):

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from blockfed.model.record import Record
-from blockfed.protocol.statistics import MISSING_CELL, FeatureSummary
+from blockfed.protocol.statistics import MISSING_CELL, PRESENT_CELL, FeatureSummary
 from blockfed.site.privacy.policy import SitePolicy
 from blockfed.site.privacy.related_features import assign_cells, determines_small_cell
 from blockfed.site.privacy.summaries import (
@@ -121,8 +121,14 @@ def release_summaries(
     sent_cells = {
         name: assign_cells(features[name], groups[name][0].edges, groups[name][0].summary)
         for name in features
-        if name in groups and _is_similar(groups[name][0], *keys[name], minimum)
+        if name in groups
+        and (
+            _is_similar(groups[name][0], *keys[name], minimum)
+            if groups[name][0].fingerprint
+            else _may_summarize(groups[name][0], features[name], minimum)
+        )
     }
+    numbers = {k: parse_categories(x) if x.dtype == object else x for k, x in features.items()}
     for name, values in features.items():
         edges = convert_edges(name, values, bins.get(name))
         others = predecessors[name]
@@ -148,8 +154,14 @@ def release_summaries(
             k
             for k in sent_cells
             if k != name
-            and _is_changed_copy(releases[0], values, keys[k], features[k], minimum)
-            and _has_content(history.features[k][0].summary)
+            and _describes_values(releases[0].summary)
+            and _describes_values(history.features[k][0].summary)
+            and (
+                _is_similar(releases[0], *keys[k], minimum)
+                and _is_changed_copy(values, features[k], minimum)
+                if values.dtype == features[k].dtype
+                else _is_changed_copy(numbers[name], numbers[k], minimum)
+            )
         )
         if is_new and (other_name := next(original_names, None)):
             logger.warning(
@@ -349,24 +361,31 @@ def _has_content(summary: FeatureSummary) -> bool:
     return bool(summary.cells or summary.moments)
 
 
-def _is_changed_copy(
-    release: _Release,
-    values: NDArray[Any],
-    other_key: tuple[_Fingerprint, int],
-    other_values: NDArray[Any],
-    minimum: int,
-) -> bool:
-    """Return whether two columns of a report have other counts, and differ in few rows."""
-    if not (_has_content(release.summary) and _is_similar(release, *other_key, minimum)):
+def _describes_values(summary: FeatureSummary) -> bool:
+    """Return whether `summary` has a category, a bin, or moments of unequal values."""
+    labels, moments = summary.cells.keys() - {PRESENT_CELL, MISSING_CELL}, summary.moments
+    return bool(labels or (moments and moments.standard_deviation))
+
+
+@np.errstate(over="ignore")
+def _is_changed_copy(first: NDArray[Any] | None, second: NDArray[Any] | None, minimum: int) -> bool:
+    """Return whether two columns of one dtype have other counts, and differ in few rows.
+
+    If either has the precision of float32, they are compared at that precision.
+    """
+    if first is None or second is None:
         return False
-    if release.describes(*other_key) or values.dtype != other_values.dtype:
+    columns, row_count = [first, second], min(len(first), len(second))
+    if first.dtype != object:
+        rounded = [x.astype(np.float32).astype(np.float64) for x in columns]
+        if any(np.array_equal(x, y, equal_nan=True) for x, y in zip(columns, rounded, strict=True)):
+            columns = rounded
+    is_changed = columns[0][:row_count] != columns[1][:row_count]
+    if first.dtype != object:
+        is_changed &= np.isfinite(first[:row_count]) | np.isfinite(second[:row_count])
+    if not 0 < is_changed.sum() + abs(len(first) - len(second)) < minimum:
         return False
-    row_count = min(len(values), len(other_values))
-    first, second = values[:row_count], other_values[:row_count]
-    is_changed = first != second
-    if values.dtype != object:
-        is_changed &= np.isfinite(first) | np.isfinite(second)
-    return bool(is_changed.sum() + abs(len(values) - len(other_values)) < minimum)
+    return len(first) != len(second) or len({_compute_fingerprint(x).digest for x in columns}) > 1
 
 
 def _may_summarize(release: _Release, values: NDArray[Any], minimum: int) -> bool:
