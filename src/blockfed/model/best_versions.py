@@ -150,6 +150,7 @@ def select_retained_versions(
     latest_number: int,
     max_count: int,
     stopping: StoppingConfig = NO_STOPPING,
+    first_recent_number: float = math.inf,
 ) -> set[int]:
     """Return the `stored_numbers` that `--best` selects now, or can select after further reports.
 
@@ -157,10 +158,12 @@ def select_retained_versions(
     get `max_count` slots. `recent_numbers` are retained anyway, so they need none as alternatives.
     The alternatives of `stopping.metric` have further slots, and so do the best plain means,
     because a comparison by site can only estimate an absent site's value.
+    A metric is also current if it has a mean from `first_recent_number` on, as before a restore.
     """
     last_final = latest_number - MAX_REPORT_DELAY_ROUNDS
     final_numbers = {n for n in stored_numbers if n <= last_final}
-    metric_names = {name for n, value in summaries.items() if n >= last_final for name in value}
+    first_number = min(last_final, first_recent_number)
+    metric_names = {name for n, value in summaries.items() if n >= first_number for name in value}
 
     def list_provisional_alternatives(series: MetricSeries, comparer: VersionComparer) -> list[int]:
         """A later report can lower a provisional mean, so only a final one displaces another."""

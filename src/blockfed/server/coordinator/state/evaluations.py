@@ -72,6 +72,7 @@ class Comparison(NamedTuple):
     rollbacks: RollbackIndex | None  # None: not every one is found yet
     unread_numbers: frozenset[int]  # whose ledgers had a read error, or were not read in time
     is_timed_out: bool
+    first_recent_number: int  # the lowest of the newest versions, without skipped numbers
 
     @property
     def is_complete(self) -> bool:
@@ -92,6 +93,7 @@ class EvaluationHistory:
         self._reports = ReportCache(history)
         self._results: dict[int, _Result] = {}  # by compared version
         self._rollbacks = RollbackIndex()
+        self._rollback_sources: dict[int, int | None] = {}  # by version, from its record
         self._last_calls: dict[
             object, tuple[object, object]
         ] = {}  # arguments and result, by function
@@ -186,11 +188,12 @@ class EvaluationHistory:
         revoked_sites, numbers = self._list_revoked_sites(), _list_compared_numbers(state)
         new_reports = latest.ledger.evaluations.list_new_reports(reports)
         results: dict[int, _Result] = {}
-        is_timed_out = False
+        is_timed_out, newest_numbers = False, []
         try:
             async with asyncio.timeout(timeout):
                 with contextlib.suppress(RequestError):
                     await self._index_rollbacks(state)
+                    numbers.update(newest_numbers := await self._list_newest_numbers(state))
                 for number in sorted(numbers, reverse=True):
                     with contextlib.suppress(RequestError):
                         results[number] = self._results[number] = await self._read_result(
@@ -203,9 +206,10 @@ class EvaluationHistory:
         return Comparison(
             {number: result.summaries for number, result in results.items()},
             {number: result.unfiltered_summaries for number, result in results.items()},
-            self._rollbacks if has_rollbacks else None,
+            self._rollbacks if has_rollbacks and newest_numbers else None,
             frozenset(numbers - results.keys()),
             is_timed_out,
+            min(newest_numbers, default=0),
         )
 
     def find_regressions(self, latest: VersionRecord) -> dict[str, Regression]:
@@ -245,7 +249,9 @@ class EvaluationHistory:
             variants.append(select_lineage(comparison.unfiltered_summaries, rollbacks))
         recent_numbers = _list_recent_numbers(state, record)
         arguments = retained_numbers, recent_numbers, number, max_count, state.settings.stopping
-        return best_numbers | self._call_cached(_select_for_variants, variants, *arguments)
+        return best_numbers | self._call_cached(
+            _select_for_variants, variants, *arguments, comparison.first_recent_number
+        )
 
     async def update_retention(
         self, state: ClusterState, record: VersionRecord, reports: Sequence[EvaluationReport]
@@ -256,9 +262,8 @@ class EvaluationHistory:
             state, parent, reports, COMMIT_READ_TIMEOUT_SECONDS
         )
         best_numbers = self.select_best_versions(comparison, state, record)
-        self._results = {
-            n: self._results[n] for n in self._results.keys() & _list_compared_numbers(state)
-        }
+        compared_numbers = comparison.unread_numbers.union(comparison.summaries)
+        self._results = {n: self._results[n] for n in self._results.keys() & compared_numbers}
         if not comparison.is_timed_out:
             number, changes = record.manifest.number, state.evaluation_changes
             requested_ledgers = {
@@ -356,6 +361,29 @@ class EvaluationHistory:
             else:
                 return ledger_number if number in index.summarized_numbers else None
         return None
+
+    async def _list_newest_numbers(self, state: ClusterState) -> list[int]:
+        """Return the newest versions, without the numbers that a restore or a loss has skipped."""
+        numbers: list[int] = []
+        number = state.latest.number
+        while number >= 0 and len(numbers) < MAX_REPORT_DELAY_ROUNDS:
+            source = self._rollbacks.sources.get(number)
+            if (  # the copies of `source` follow it, and end 2 numbers above the lost ones
+                source is not None
+                and state.is_loss_accepted(number - 2)
+                and await self._read_rollback_source(source + 1) == source
+            ):
+                number = source
+            else:
+                numbers.append(number)
+                number -= 1
+        return numbers
+
+    async def _read_rollback_source(self, number: int) -> int | None:
+        if number not in self._rollback_sources:
+            record = await read_unless_lost(self._history, number)
+            self._rollback_sources[number] = record.manifest.rollback_of if record else None
+        return self._rollback_sources[number]
 
     async def _index_rollbacks(self, state: ClusterState) -> None:
         """Read the records that the stored index lacks, as after a restore or an upgrade."""
