@@ -124,7 +124,7 @@ def test_each_value_below_one_unit_is_kept_beside_a_narrow_update(tmp_path):
 
 
 def test_chunk_of_over_8_mib_is_wide():
-    """A narrow chunk has the noise of the previous test."""
+    """A narrow chunk has the noise of the previous test. `init` of 0.4.0 allowed this size."""
     blocks = 'blocks = [{ name = "trunk", tensors = ["*"] }]'
     config = parse_config(f'name = "x"\n{blocks}\ncluster.chunk_bytes = {16 << 20}')
     layout = Layout(build_schema(config, {"weight": TensorHeader(dtype="F32", shape=(3 << 20,))}))

@@ -49,6 +49,23 @@ def test_init_refuses_a_model_that_could_not_train(tmp_path, block_count, varian
     assert message in result.stderr
 
 
+@pytest.mark.parametrize(
+    ("is_masked", "chunk_bytes", "is_refused"),
+    [(True, 8 << 20, False), (True, (8 << 20) + 512, True), (False, 16 << 20, False)],
+)
+def test_init_refuses_masked_chunks_that_cannot_be_wide(
+    tmp_path, is_masked, chunk_bytes, is_refused
+):
+    config = f'name = "m"\nsecure_aggregation.enabled = {json.dumps(is_masked)}\n'
+    config += f'cluster.chunk_bytes = {chunk_bytes}\nblocks = [{{ name = "a", tensors = ["*"] }}]'
+    inputs = write_init_inputs(tmp_path, config, {"weight": np.zeros(2, np.float32)})
+
+    result = run_blockfed("init", *inputs, "--sites=3", cwd=tmp_path)
+
+    assert result.returncode == 2 * is_refused, result.stderr
+    assert (f"cluster.chunk_bytes={chunk_bytes}" in result.stderr) == is_refused
+
+
 @pytest.mark.parametrize("text", ["", "\\", '"', '\\"', ","])
 def test_a_string_is_one_value_and_hides_no_others(text):
     assert not has_too_many_values(json.dumps([text, "," * MAX_MESSAGE_VALUES]).encode())

@@ -17,6 +17,7 @@ from blockfed.model.capacity import (
     MAX_SITE_COUNT,
     find_capacity_fault,
 )
+from blockfed.model.config import MAX_CHUNK_BYTES
 from blockfed.model.dtypes import MAX_INITIAL_BUFFER_VALUE
 from blockfed.model.frozen_base import split_tensor
 from blockfed.model.hyperparameters import Hyperparameters
@@ -150,11 +151,16 @@ def write_worker_directory(
 
 
 def _check_masked_model(layout: Layout, model: Checkpoint, max_buffer_value: float) -> None:
-    """Refuse a model of which no update could be accepted. No later command could repair it."""
+    """Refuse a model whose updates would be refused or rounded. No later command repairs it."""
     if len(layout.blocks) > MAX_MASKED_BLOCK_COUNT:
         raise ConfigurationError(
             f"secure aggregation allows {MAX_MASKED_BLOCK_COUNT:,} shared blocks, and the model "
             f"has {len(layout.blocks):,}; merge blocks"
+        )
+    if 2 * layout.schema.chunk_bytes > MAX_CHUNK_BYTES:  # `model extend` can add a full chunk
+        raise ConfigurationError(
+            f"with secure aggregation, chunks of over {MAX_CHUNK_BYTES // 2} bytes have rounding "
+            f"noise; lower cluster.chunk_bytes={layout.schema.chunk_bytes} to at most that"
         )
     buffer_chunks = (chunk for chunk in layout.chunks if chunk.kind is TensorKind.BUFFER)
     for name in dict.fromkeys(piece.name for chunk in buffer_chunks for piece in chunk.slices):
