@@ -27,10 +27,11 @@ A fifth test showed that the audit log lacks a command that changes nothing. Aft
 One operator believes that the version is unpinned; another has seen it pinned, and therefore sends no `version pin`. The disks are the same, and a repeated `unpin` is wrong for the second.
 A table of the pairs that conflict was rejected on paper for that reason, and because `model extend` and `accept-loss` conflict with commands of other kinds.
 
-Two more cases are open, and no fix was run for either:
+No fix was run for one more case. If nothing but such an unlogged command follows the loss, a restore repeats the lost one over it. Logging every command would end that, but would also log each retry.
 
-- If nothing but such an unlogged command follows the loss, a restore repeats the lost one over it. Logging every command would end that, but would also log each retry.
-- If two versions follow the loss without a command, the copy drops the lost action, like those that a ledger has. Keeping it needs the ledger's `action_count` in the replica's copy task, which has only the version number.
+**After two versions without a command,** the copy dropped a lost action, like those that a ledger has. It now drops an action only if the latest ledger's `action_count` includes its sequence number,
+and otherwise keeps it as superseded, so that a restore names it. That costs one read of the latest record, in a thread, in each round that deletes an action; it was not timed.
+**Still open:** a replica that was down from the loss until two versions later has not seen it. If it stays down, a restore from a later backup ignores its old rounds. If it returns after a later command has committed, the count includes the reused number.
 
 **Cost.** One read of the copies at the start, and the decoding of each changed charge or statistic.
 

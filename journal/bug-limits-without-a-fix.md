@@ -29,13 +29,19 @@
 | A fault holds a block's first round. | `test_first_round_faults.py` | [A void at the close](bug-guard-references.md) ends accepted updates. |
 | An update that was persisted in a region becomes stale if that region stays lost. | `test_regions.py` | [A copy in another region](regions.md) sends each such update across regions, which `allowed_regions` can forbid. |
 
+## Fixed in part
+
+| Bug | Test in | What remains |
+|---|---|---|
+| A masked chunk of over 8 MiB has rounding noise. | `test_masked_sums.py` | [`init` refuses that size](bug-large-masked-chunks.md). An existing federation keeps it. |
+| A restore does not name a command that etcd lost before two further versions. | `tests/replica/test_etcd_copies.py` | [A running replica now keeps it](bug-copies-from-outdated-etcd.md). One that was down may not. |
+
 ## Not attempted
 
 No fix was run for these losses and wrong answers.
 
 | Bug | Test in | Lead |
 |---|---|---|
-| A restore does not name a command that etcd lost before two further versions. | `tests/replica/test_etcd_copies.py` | [Give the copy task the ledger's `action_count`](bug-copies-from-outdated-etcd.md). |
 | A restore repeats a lost command over a later one that changed nothing. | `test_lost_state.py` | Log every command, which would also log each retry. |
 | A restore names the lost commands after a logged one, but does not repeat them. | `tests/replica/test_etcd_copies.py` | A table of the commands that conflict was rejected by reasoning. |
 | With several ranks, an edit of only private buffers is replaced silently. | `test_several_ranks.py` | [Store every rank's checksums](bug-private-buffers-between-jobs.md). |
@@ -43,7 +49,6 @@ No fix was run for these losses and wrong answers.
 | After an unsent continuous update, the newest held steps expire too. | `tests/torch_adapter/test_progress_expiry.py` | [Keep the earlier job's start at the exit](bug-expiry-of-newest-steps.md). |
 | A custom step that pulls toward old weights undoes a version. | `test_training_loops.py` | None. [Momentum points the same way](weight-copies.md) as such a step. |
 | An adapter's merge within a base's rounding error is not sent after a reload. | `tests/torch_adapter/test_peft_base.py` | [The order of the edits](bug-reload-as-merge.md) was rejected by reasoning. |
-| A masked chunk of over 8 MiB has rounding noise. | `test_masked_sums.py` | Refuse such a `chunk_bytes` for a new masked federation. The default is 2 MiB. |
 | An update of 0.4.0 is withdrawn without `egress.jsonl`. | `test_withdrawn_updates.py` | [Two options](bug-voided-update-minimum.md) were rejected by reasoning. |
 | A server of 0.4.0 refuses a counted update's retry after a change of the policy. | `tests/cluster/test_retry_after_policy_change.py` | None: [it answers only a whole declaration](bug-retry-after-policy-change.md). It ends with the upgrade. |
 | Release 0.3.0 deletes the packs below feature level 5. | `test_old_release.py` | [Two options](bug-old-release-deleted-packs.md) were rejected by reasoning. |

@@ -11,6 +11,8 @@ from blockfed.protocol.budget import Charge, Charges, Mechanism
 from blockfed.protocol.statistics import SiteStatistics
 from blockfed.server.cluster.restore_pending import read_pending_actions
 from blockfed.server.replica import etcd_copies
+from tests.control.harness import create_cluster
+from tests.support import wait_until
 
 
 def build_charges(step_count):
@@ -43,7 +45,7 @@ NEW_VALUES = {
 def run_replica(tmp_path, monkeypatch):
     """Returns the copies after a new process has polled each prefix of `values`."""
 
-    def run_replica(values, latest_number):
+    def run_replica(values, latest_number, action_count=1):
         polled_prefixes = []
 
         async def get_prefix(prefix):
@@ -55,7 +57,9 @@ def run_replica(tmp_path, monkeypatch):
                 await asyncio.sleep(0.01)
 
         store = SimpleNamespace(get_prefix=get_prefix)
-        copying = etcd_copies.maintain_etcd_copies(tmp_path, store, lambda: latest_number)
+        copying = etcd_copies.maintain_etcd_copies(
+            tmp_path, store, lambda: latest_number, lambda: action_count
+        )
         asyncio.run(run_until_first(copying, wait_for_second_polls()))
         copies = (etcd_copies.read_prefix_copy(tmp_path, p) for p in etcd_copies.COPIED_PREFIXES)
         return {key: text.encode() for copy in copies for key, text in copy.items()}
@@ -223,13 +227,47 @@ def test_restore_repeats_a_lost_action_that_another_command_follows(
     assert LOST_NAME in restore_histories([LOST_NAME], [later_action])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md: the copy drops it")
-def test_restore_repeats_or_names_a_lost_action_after_two_versions(run_replica, tmp_path, caplog):
+@pytest.mark.parametrize("action_count", [0, 1], ids=["lost", "committed"])
+def test_restore_names_a_lost_action_after_two_versions(
+    run_replica, tmp_path, caplog, action_count
+):
     run_replica({"actions/6/0": LOST_NAME.encode()}, 5)
     for latest_number in (5, 6, 7):
-        run_replica({}, latest_number)
+        run_replica({}, latest_number, None)  # the record has not arrived
+        copied_values = run_replica({}, latest_number, action_count)
+    assert len(copied_values) == 1 - action_count
     caplog.clear()
-    ledger = SimpleNamespace(actions=(), action_count=0)
+    ledger = SimpleNamespace(actions=(), action_count=action_count)
     restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=7))
 
-    assert LOST_NAME in read_pending_actions(tmp_path, restored, ()) or "release" in caplog.text
+    assert read_pending_actions(tmp_path, restored, ()) == []
+    assert ("release" in caplog.text) == (action_count == 0)
+
+
+def test_committed_action_leaves_the_copy_of_each_replica(tmp_path):
+    with create_cluster(tmp_path) as cluster:
+
+        def read_copies():
+            directories = (replica.data_directory for replica in cluster.replicas)
+            return [etcd_copies.read_prefix_copy(path, "actions/") for path in directories]
+
+        cluster.operator.name_version(0, "release")
+        wait_until(lambda: all("release" in str(copy) for copy in read_copies()))
+        for _ in range(2):
+            cluster.close_round()
+
+        wait_until(lambda: "release" not in str(read_copies()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md: the survivor was down")
+def test_restore_names_an_action_that_was_lost_while_the_survivor_was_down(
+    run_replica, tmp_path, caplog
+):
+    run_replica({"actions/6/0": LOST_NAME.encode()}, 5)
+    run_replica({}, 7, action_count=1)
+    ledger = SimpleNamespace(actions=(LATER_PIN,), action_count=1)
+    restored = SimpleNamespace(ledger=ledger, manifest=SimpleNamespace(number=7))
+
+    read_pending_actions(tmp_path, restored, ())
+
+    assert "release" in caplog.text

@@ -136,7 +136,9 @@ async def _serve_replica(
         await run_until_first(
             *services,
             revocations.run(),
-            maintain_etcd_copies(data_directory, store, replica.get_current_number),
+            maintain_etcd_copies(
+                data_directory, store, replica.get_current_number, replica.read_action_count
+            ),
             secrets.run(),
             keep_reporting_renewals(leader, [directory, etcd_credentials_directory]),
             follow_authorities(renewers[0], get_announcement),

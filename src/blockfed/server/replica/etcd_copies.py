@@ -50,10 +50,18 @@ def read_prefix_copy(data_directory: Path, prefix: str) -> dict[str, str] | None
 
 
 async def maintain_etcd_copies(
-    data_directory: Path, store: MetadataStore, get_latest_number: Callable[[], int | None]
+    data_directory: Path,
+    store: MetadataStore,
+    get_latest_number: Callable[[], int | None],
+    read_action_count: Callable[[], int | None],
 ) -> NoReturn:
-    """`get_latest_number` returns None while etcd is known to be empty or outdated."""
-    maintain_copy = partial(_maintain_copy, data_directory, store, get_latest_number)
+    """`get_latest_number` returns None while etcd is known to be empty or outdated.
+
+    `read_action_count` blocks, and returns None while this disk lacks the latest ledger.
+    """
+    maintain_copy = partial(
+        _maintain_copy, data_directory, store, get_latest_number, read_action_count
+    )
     await run_until_first(*map(maintain_copy, COPIED_PREFIXES))
 
 
@@ -61,6 +69,7 @@ async def _maintain_copy(
     data_directory: Path,
     store: MetadataStore,
     get_latest_number: Callable[[], int | None],
+    read_action_count: Callable[[], int | None],
     prefix: str,
 ) -> NoReturn:
     path = _get_path(data_directory, prefix)
@@ -75,7 +84,10 @@ async def _maintain_copy(
                 values = await store.get_prefix(prefix)
                 seconds = max(seconds, sum(map(len, values.values())) / MAX_BYTES_PER_SECOND)
                 if values != stored_values and (number := get_latest_number()) is not None:
-                    values = values | _select_lost_values(stored_values or {}, values, number)
+                    old_values, count = stored_values or {}, None
+                    if any(_is_past_action(key, number) for key in old_values.keys() - values):
+                        count = await asyncio.to_thread(read_action_count)
+                    values = values | _select_lost_values(old_values, values, number, count)
                     if values != stored_values:
                         await asyncio.to_thread(_write_copy, path, values)
                         stored_values = values
@@ -91,12 +103,16 @@ async def _maintain_copy(
 
 
 def _select_lost_values(
-    stored_values: dict[str, bytes], values: dict[str, bytes], latest_number: int
+    stored_values: dict[str, bytes],
+    values: dict[str, bytes],
+    latest_number: int,
+    action_count: int | None,
 ) -> dict[str, bytes]:
     """Return what must outlast etcd's `values`, which may come from an old snapshot of etcd.
 
     Only a commit deletes a key: those of the round before `latest_number`. A new action supersedes
     the lost ones, because it reuses their sequence numbers and a restore would repeat them last.
+    So does a version that follows their round and whose `action_count` does not include them.
     """
     new_sequences = [
         _get_sequence(key)
@@ -107,7 +123,13 @@ def _select_lost_values(
     for key, old in stored_values.items():
         if (new := values.get(key)) == old:
             continue
-        if key.startswith((ACTION_PREFIX, EVALUATION_PREFIX)):
+        if new is None and _is_past_action(key, latest_number):
+            if action_count is None:
+                lost_values[key] = old
+            elif action_count <= _get_sequence(key):
+                logger.warning("etcd lost %s, and has a newer version: %s", key, old.decode())
+                lost_values[f"{SUPERSEDED_PREFIX}{compute_digest(old)}"] = old
+        elif key.startswith((ACTION_PREFIX, EVALUATION_PREFIX)):
             if int(key.split("/")[1]) < latest_number:
                 continue
             if new_sequences and min(new_sequences) <= _get_sequence(key):
@@ -124,6 +146,10 @@ def _select_lost_values(
         elif SiteStatistics.decode(old).reported_at > SiteStatistics.decode(new).reported_at:
             lost_values[key] = old
     return lost_values
+
+
+def _is_past_action(key: str, latest_number: int) -> bool:
+    return key.startswith(ACTION_PREFIX) and int(key.split("/")[1]) < latest_number
 
 
 def _get_sequence(action_key: str) -> int:

@@ -452,6 +452,11 @@ class Replica:
             return None
         return state.latest.number
 
+    def read_action_count(self) -> int | None:
+        """Return the length of the audit log in the latest version, if this disk has its record."""
+        record = self._records.read_record(state.latest) if (state := self.state) else None
+        return record.ledger.action_count if record else None
+
     def get_status(self) -> ReplicaStatus:
         disk_alert = self.disk.find_alert()
         alerts = (
