@@ -33,6 +33,7 @@ class GatheredParameters:
         if parameter not in self._original_ids:
             self._original_ids[parameter] = id(parameter)
             for parameters, name, original_id in self._slots:
-                if (current := parameters.get(name)) is not None:
+                # A scripted module's `_parameters` has no `get`.
+                if name in parameters and (current := parameters[name]) is not None:
                     self._original_ids[current] = original_id
         return int(self._original_ids[parameter])
