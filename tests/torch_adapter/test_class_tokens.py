@@ -2,11 +2,13 @@
 
 import json
 import os
+from functools import partial
 
 import pytest
 import torch
 from torch import distributed, nn
 from torch.distributed.fsdp import fully_shard, register_fsdp_forward_method
+from torch.utils.checkpoint import checkpoint, create_selective_checkpoint_contexts
 
 from blockfed import Operator
 from blockfed.testing import LocalCluster
@@ -111,10 +113,24 @@ def test_matrix_that_meets_data_after_the_last_layer_is_declared(create_site):  
     assert "xray" in site.declare_blocks(lambda x, _: encoder.forward_features(x), batches)
 
 
+def test_selective_checkpoint_may_save_additions(create_site):  # noqa: F811
+    """The second call shows data, so the first one's recomputation has no check by value."""
+    site = create_site(encoder := PatchEncoder(0.2))
+    encoder.stem.requires_grad_(False)
+    create_contexts = partial(create_selective_checkpoint_contexts, [torch.ops.aten.add.Tensor])
+    options = {"use_reentrant": False, "context_fn": create_contexts}
+
+    def encode(rows, _):
+        return sum(checkpoint(encoder.forward_features, x, **options) for x in (rows, -rows))
+
+    assert site.declare_blocks(encode, generate_batches([1] * 3)) == ALL_BLOCKS
+
+
 class Model(nn.Module):
     def __init__(self):
         super().__init__()
-        self.report, self.slide = nn.Linear(8, 8), PatchEncoder(0.2)
+        self.report = nn.Sequential(nn.Linear(8, 8), nn.Linear(8, 8))
+        self.slide = PatchEncoder(0.2)
         self.is_slide_skipped = False
 
     def forward(self, reports, slides):
@@ -133,7 +149,11 @@ def wrap_model(model, strategy):
             fully_shard(model.slide.layer, mesh=mesh)
             fully_shard(model.slide, mesh=mesh)
             register_fsdp_forward_method(model.slide, "forward_features")
-        fully_shard(model, mesh=mesh)
+        ignored_parameters = None
+        if strategy == "fsdp2_script":
+            model.report[1] = torch.jit.script(model.report[1].requires_grad_(False))
+            ignored_parameters = set(model.report[1].parameters())
+        fully_shard(model, mesh=mesh, ignored_params=ignored_parameters)
     return model
 
 
@@ -171,7 +191,9 @@ def run_rank(rank, directory, strategy, site_directories, operator_directory):
     os._exit(0)
 
 
-@pytest.mark.parametrize("strategy", ["single", "ddp", "ddp_second_rank", "fsdp2", "fsdp2_method"])
+@pytest.mark.parametrize(
+    "strategy", ["single", "ddp", "ddp_second_rank", "fsdp2", "fsdp2_method", "fsdp2_script"]
+)
 def test_placeholder_beside_a_class_token_raises_under_each_strategy(tmp_path, strategy):
     paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
     paths[0].write_text(CONFIG)

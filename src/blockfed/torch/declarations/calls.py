@@ -16,7 +16,10 @@ from torch.nn.modules.module import (
     register_module_forward_hook,
     register_module_forward_pre_hook,
 )
+from torch.utils._python_dispatch import _disable_current_modes
 from torch.utils.hooks import RemovableHandle
+
+from blockfed.torch.optim.steps import is_capturing_graph
 
 # It says that a global hook also runs for the wrapper, which an observer relies on.
 COMPILE_WARNING = r"Using `torch.compile\(module\)` when there are global hooks"
@@ -51,7 +54,8 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
             if len(arguments) == 1:
                 state[0].start_call(module)
             elif len(arguments) == 3:
-                with torch._C.DisableTorchFunction():  # of modes, and of tensors such as MONAI's
+                # Tensors such as MONAI's also override functions.
+                with torch._C.DisableTorchFunction(), disable_dispatch_modes():
                     state[0].finish_call(module, *arguments)
             else:  # a call that has raised, or that overlaps a hook's removal, omits `kwargs`
                 state[0].abort_call(module)
@@ -68,6 +72,16 @@ def observe_calls(observer: CallObserver) -> Callable[[], object]:
     handles.append(register_module_forward_pre_hook(report_call))
     handles.append(register_module_forward_hook(report_call, with_kwargs=True, always_call=True))
     return finalizer
+
+
+def disable_dispatch_modes() -> contextlib.AbstractContextManager[object]:
+    """Hide a check's operations from modes, such as a selective checkpoint's, which caches them.
+
+    The mode of `make_fx` stays, because `is_capturing_graph` reads it.
+    """
+    if torch._C._len_torch_dispatch_stack() and not is_capturing_graph():
+        return _disable_current_modes()
+    return contextlib.nullcontext()
 
 
 def replay_call(module: nn.Module, args: Any, kwargs: Any) -> None:

@@ -33,7 +33,7 @@ from blockfed.torch.declarations.arguments import (
     is_uniform,
     remove_output_caches,
 )
-from blockfed.torch.declarations.calls import observe_calls, replay_call
+from blockfed.torch.declarations.calls import disable_dispatch_modes, observe_calls, replay_call
 from blockfed.torch.declarations.data_flow import DataFlow
 from blockfed.torch.declarations.gathered_parameters import GatheredParameters
 from blockfed.torch.declarations.gradients import is_nonzero
@@ -101,9 +101,10 @@ class BlockCalls:
     def record_gradient(self, gradient: Tensor | None) -> None:
         if gradient is not None and not self.has_gradient:
             is_unknown = is_capturing_graph() or not is_readable(gradient)
-            self.has_gradient = is_unknown or bool(is_nonzero(gradient))
-            self.has_zero_gradient |= not (self.has_gradient or gradient.any())
-            self.report_change()
+            with disable_dispatch_modes():
+                self.has_gradient = is_unknown or bool(is_nonzero(gradient))
+                self.has_zero_gradient |= not (self.has_gradient or gradient.any())
+                self.report_change()
 
     def list_observations(self) -> tuple[frozenset[InputKind], list[str]]:
         """Return the kinds of the inputs, and those of `MERGED_FLAGS` that are true."""
