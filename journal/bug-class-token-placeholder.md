@@ -20,7 +20,8 @@ Counting the operands alone was rejected by reasoning: real features that are ad
 They were timm's ViT (plain, with registers, a first norm, attention pooling or dynamic sizes), DeiT, BEiT and EVA, and Transformers' ViT and DINOv2. None declared a placeholder, and each declared every round with data.
 Seven encoders with learned tokens and real features beside a constant stem had the same result as before in each round with data. The features entered as an addend, in place, as a prefix, in the token, alone, by cross-attention, or after a layer.
 
-**What remains.** A frozen output that is scaled, or gets frozen or interpolated positions, is not matched.
+**What remains.** A frozen output is not matched if it is scaled or transposed outside its module, as a bare `Conv2d`'s is, or if the stem runs under `no_grad`.
+Nor is it with frozen, sliced or interpolated positions, a frozen token, prompts before the positions, or in-place dropout. A reentrant checkpoint's recomputation reads a detached input, which hides the token beside any stem.
 Programs that meet their data [only after the last layer](bug-data-outside-calls.md) read the same values as a placeholder. Under FSDP2 and beside a frozen stem they now raise or are omitted, as they already were in one process with a trained stem.
 
 **Cost.** None once a block has read data. CPU time for a step of a tiny encoder with a frozen stem, in ms, in three alternating runs on a busy machine:

@@ -41,3 +41,16 @@ def test_block_whose_output_multiplies_data_is_declared(create_site, has_foreign
     if site.declare_blocks(encode, generate_batches([4] * 3)) != ALL_BLOCKS:
         pytest.fail("the round with a side input was not declared")
     assert "xray" in site.declare_blocks(encode, [torch.zeros(4, 8)] * 3)
+
+
+@expect_failure("one row beside an activation looks like a placeholder's mask or positions")
+def test_single_row_beside_an_activation_is_declared(create_site):  # noqa: F811
+    site = create_site(encoder := Encoder(0))
+    encoder.mixer = nn.Bilinear(8, 8, 8)
+
+    def encode(side_rows, _):
+        return encoder.mixer(encoder.stem(side_rows), torch.randn(len(side_rows), 8))
+
+    if site.declare_blocks(encode, [torch.zeros(1, 8)] * 3) != ALL_BLOCKS:
+        pytest.fail("the round with three real rows was not declared")
+    assert "xray" in site.declare_blocks(encode, [torch.zeros(1, 8)])

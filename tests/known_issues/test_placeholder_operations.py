@@ -6,9 +6,11 @@ import pytest
 import torch
 from torch import nn
 from torch.nn import functional
+from torch.utils.checkpoint import checkpoint
 
 from blockfed.torch import AmbiguousTrainingError
 from tests.known_issues.test_unproven_training import expect_failure
+from tests.torch_adapter.test_class_tokens import PatchEncoder
 from tests.torch_adapter.test_layer_inputs import (
     ALL_BLOCKS,
     PLACEHOLDERS,
@@ -109,3 +111,33 @@ def test_placeholder_beside_a_class_token_and_a_scaled_frozen_stem_is_not_declar
 
     with contextlib.suppress(AmbiguousTrainingError):
         assert "xray" not in site.declare_blocks(encode, [torch.zeros(1, 8)] * 3)
+
+
+def assert_zeros_are_not_declared(site, encode):
+    if site.declare_blocks(encode, generate_batches([4] * 3)) != ALL_BLOCKS:
+        pytest.fail("the round with data was not declared")
+    with contextlib.suppress(AmbiguousTrainingError):
+        assert "xray" not in site.declare_blocks(encode, [torch.zeros(4, 8)] * 3)
+
+
+@expect_failure("a reentrant recomputation reads a detached input, without the token's graph")
+def test_placeholder_beside_a_class_token_and_a_reentrant_checkpoint_is_not_declared(create_site):  # noqa: F811
+    site = create_site(encoder := PatchEncoder(0.2))
+
+    def encode(rows, _):
+        tokens = encoder.dropout(encoder.prepend_token(encoder.stem(rows.view(-1, 2, 4))))
+        return checkpoint(encoder.layer, tokens, use_reentrant=True)[:, 0]
+
+    assert_zeros_are_not_declared(site, encode)
+
+
+@expect_failure("a frozen stem's output is matched only in its own order of axes")
+def test_placeholder_beside_a_class_token_and_a_frozen_convolution_is_not_declared(create_site):  # noqa: F811
+    encoder = PatchEncoder(0.2)
+    encoder.stem = nn.Conv2d(1, 8, 2, stride=2).requires_grad_(False)
+
+    def encode(rows, _):
+        patches = encoder.stem(rows.view(-1, 1, 2, 4)).flatten(2).transpose(1, 2)
+        return encoder.pool_tokens(encoder.prepend_token(patches))
+
+    assert_zeros_are_not_declared(create_site(encoder), encode)
