@@ -24,3 +24,21 @@ Estimating the label for an unshuffled Lightning loader would pass a head of one
 - Progress that 0.4.0 saved keeps the label count of that release: the number, or Lightning's 0.
 
 **Tests.** `tests/torch_adapter/test_label_counts.py`, and the expected failure in `tests/known_issues/test_unproven_training.py`.
+
+## A second test of that fix
+
+**Found by** an independent test of the fix, by a model.
+
+| Symptom, with a minimum of 20 | Cause | Fix |
+|---|---|---|
+| Lightning sent a head of one example, with `{"xray": 600, "ecg": 600, "tb": 700}` of 1,200 unshuffled rows. This was a regression from the third fix. | The largest declared count was taken for the data set's rows, so the label seemed to be in every row. | The label is compared with the data set's length, or without one with the sum of the other declared counts. The estimate for shuffled rows uses that length too. |
+| `tb_loss` of one example was sent with `example_count=25` or `{"xray": 25}`. Release 0.4.0 has it too. | A metric had the number, or the largest count, for a label that the step did not count. | For metrics, a partial label has 0 unless a mapping counts it. The default minimum of 1 omits no metric. |
+
+**Cost.** With several modalities, an unshuffled data set without a length needs a count of each label.
+
+**Still open**, each with an expected failure.
+
+- The certain part of an estimate holds only within one pass without replacement, but the counts add up over epochs and jobs. With 20 of 1,000 rows
+  labelled, 1,000 draws passed with 14, 15 and 8 labelled draws: in two jobs, in two half epochs and with replacement. No fix was built. Without the certain
+  part, a whole epoch of a small label sends nothing again, and a part for each pass needs epoch boundaries that a loop does not report, and a stored count.
+- A loop without a trainer does not know the data set's length, so a label above every modality still seems to be in every row.

@@ -5,8 +5,9 @@ from types import SimpleNamespace
 import pytest
 import torch
 from torch import nn
+from torch.utils.data import DataLoader, RandomSampler
 
-from blockfed.torch.loops.examples import ExampleCounter, convert_step_examples
+from blockfed.torch.loops.examples import BatchCounter, ExampleCounter, convert_step_examples
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
 from tests.torch_adapter.models import make_version
 from tests.torch_adapter.test_known_counts import LABEL_CONFIG
@@ -77,3 +78,29 @@ def test_number_is_no_count_of_a_modality_or_block_that_few_rows_have(key, block
     counter.count_step(convert_step_examples(64, counts), counter.list_partial_labels(counts))
 
     assert counter.compute_known_counts([block])[block] < 20
+
+
+@expect_failure("the certain part of an estimate assumes that no row was drawn twice")
+@pytest.mark.parametrize(("has_replacement", "epoch_count"), [(True, 1), (False, 2)])
+def test_estimate_of_repeated_rows_is_at_most_the_labeled_draws(has_replacement, epoch_count):
+    """1,000 draws from 1,000 rows, of which the first 20 have the label."""
+    counts, overestimate_count = {"xray": 1000, "relapse": 20}, 0
+    generator = torch.Generator().manual_seed(0)
+    sampler = RandomSampler(range(1000), has_replacement, generator=generator)
+    shares = BatchCounter(DataLoader(range(1000), sampler=sampler)).compute_shares(counts)
+    for _ in range(20):
+        rows = [row for _ in range(epoch_count) for row in list(sampler)[: 1000 // epoch_count]]
+        labeled_count = sum(row < 20 for row in rows)
+        overestimate_count += shares.discount_estimate("relapse", counts) > labeled_count
+
+    assert overestimate_count == 0
+
+
+@expect_failure("a loop without a trainer takes the largest declared count for the data set's rows")
+def test_label_above_every_modality_is_not_in_every_row():
+    schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, LABEL_CONFIG)
+    counter = ExampleCounter(SimpleNamespace(schema=schema))
+    counter.example_counts = {"xray": 600, "report": 600, "relapse": 700}  # of 1,200 rows
+    counter.count_step({"xray": 20})
+
+    assert counter.compute_known_counts(["head"])["head"] < 20

@@ -151,3 +151,53 @@ def test_label_that_count_examples_never_returned_is_estimated(
     trainer.fit(Classifier(), DataLoader(range(1000), 100, shuffle=is_shuffled))
 
     assert commit_trained_counts(cluster) == ({"xray": 300} if is_sent else None)
+
+
+@pytest.mark.parametrize(
+    ("label_count", "is_shuffled", "batch_size", "is_sent"),
+    [
+        (700, False, 100, False),
+        (1200, False, 10, True),
+        (700, True, 10, False),
+        (700, True, 50, True),
+    ],
+)
+def test_label_above_every_modality_is_compared_with_the_data_set(
+    cluster, label_count, is_shuffled, batch_size, is_sent
+):
+    counts = {"xray": 600, "relapse": label_count}
+    trainer = build_trainer(enroll_site(cluster), counts, count_examples=lambda x: {"xray": len(x)})
+    trainer.limit_train_batches = 3
+    trainer.fit(Classifier(), DataLoader(range(1200), batch_size, shuffle=is_shuffled))
+
+    assert commit_trained_counts(cluster) == ({"xray": 3 * batch_size} if is_sent else None)
+
+
+@pytest.mark.parametrize(("loader", "row_count"), [(DataLoader(range(700)), 700), (None, 1200)])
+def test_modalities_may_be_disjoint_in_a_data_set_without_a_length(loader, row_count):
+    counts = {"xray": 600, "ecg": 600, "relapse": 700}
+
+    assert BatchCounter(loader).compute_row_count(counts, ["relapse"]) == row_count
+
+
+@pytest.mark.parametrize(
+    ("minimum", "label_count", "example_count", "is_sent"),
+    [
+        (20, 40, 25, False),
+        (20, 40, {"xray": 25}, False),
+        (20, 40, {"xray": 25, "relapse": 20}, True),
+        (20, 1000, 25, True),
+        (1, 40, 25, True),
+    ],
+)
+def test_metric_of_a_partial_label_needs_that_labels_count(
+    cluster, minimum, label_count, example_count, is_sent
+):
+    directory, counts = enroll_site(cluster, minimum), {"xray": 1000, "relapse": label_count}
+    with join_continuously(model := build_model(), directory, counts, timeout=60) as site:
+        take_step(model)
+        site.finish_step(example_count={"xray": 100, "relapse": 40})
+        site.finish_step({"loss": 1.0, "relapse_loss": 2.0}, example_count=example_count)
+
+    (update,) = cluster.operator.get_record(cluster.close_round(timeout=60)).ledger.updates
+    assert update.metrics == {"loss": 1.0} | ({"relapse_loss": 2.0} if is_sent else {})

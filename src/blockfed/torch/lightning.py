@@ -193,8 +193,10 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         examples, counts = self.site._runner.progress.limiter.examples, self.site.example_counts
         labels = examples.labels - self._counted_keys
         shares = self.batch_counter.compute_shares(counts)
-        is_shuffled = shares.is_shuffled and shares.counts == counts
-        return labels if is_shuffled else labels - examples.list_partial_labels(counts)
+        examples.row_count = self.batch_counter.compute_row_count(counts, examples.labels)
+        if shares.is_shuffled and shares.counts == counts:
+            return labels
+        return labels - {x for x in counts if shares.counts[x] < examples.row_count}
 
 
 def _record_sigterm(connector: Any, number: int, _: object) -> None:

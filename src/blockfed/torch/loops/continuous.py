@@ -198,6 +198,10 @@ class ContinuousSite:
             return
         step_counts = convert_step_examples(example_count, self.example_counts)
         self._is_ready = False
+        if metrics and self._ranks.is_owner:  # a label's metric needs that label's own count
+            labels = self._runner.progress.limiter.examples.list_partial_labels(self.example_counts)
+            counted_keys = example_count if isinstance(example_count, Mapping) else ()
+            step_counts |= dict.fromkeys(labels.difference(counted_keys), 0)
         self._metrics.record_values(metrics or {}, step_counts)
         step_seconds = started_at - self._step_started_at
         termination.finish_step(step_seconds)

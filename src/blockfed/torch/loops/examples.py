@@ -80,6 +80,7 @@ class ExampleCounter:
         self.step_counts: Counts = {}  # since the last snapshot or merge
         self.row_shares: RowShares | None = None  # from which the steps' counts are estimated
         self.example_counts: Counts = {}  # that the site declared last
+        self.row_count = 0  # of a trainer's data set, in which no declared key may have every row
         self._schema = schema = binding.schema
         self.labels = list_labels(schema)
         self._is_warning_due = any(
@@ -145,11 +146,12 @@ class ExampleCounter:
         """A label that no step counted has its declared share of the most frequent counted key."""
         sizes = self.example_counts | add_modality_counts(self._schema, self.example_counts)
         key = max(sorted(counts.keys() & sizes.keys()), key=sizes.__getitem__, default="")
-        if not (row_count := sizes.get(key)):
+        if not (key_size := sizes.get(key)):
             return 0
+        row_count = max(key_size, self.row_count)
         count = min(row_count, sizes.get(label, sizes.get(block, 0)))
-        shares = RowShares(row_count, {key: row_count, label: count}, is_shuffled=True)
-        estimates = {key: counts[key], label: counts[key] * count // row_count}
+        shares = RowShares(row_count, {key: key_size, label: count}, is_shuffled=True)
+        estimates = {key: counts[key], label: counts[key] * min(count, key_size) // key_size}
         return shares.discount_estimate(label, estimates)
 
     def compute_trained_counts(
@@ -232,6 +234,13 @@ class BatchCounter:
         size, drawn_counts, _ = self.compute_shares(example_counts)
         counts = {key: stop * n // size - start * n // size for key, n in drawn_counts.items()}
         return counts if stop else None
+
+    def compute_row_count(self, counts: Mapping[str, int], labels: Collection[str]) -> int:
+        """Return the rows that `counts` describe. Without a length, modalities may be disjoint."""
+        row_count = self.compute_shares(counts).row_count
+        if self._data_set_size >= row_count:
+            return row_count
+        return max(row_count, sum(count for key, count in counts.items() if key not in labels))
 
     def compute_shares(self, counts: Mapping[str, int]) -> RowShares:
         largest_count = max(counts.values(), default=0)
