@@ -18,6 +18,10 @@ manual step: the runbook copies `revocations.json` into the new directory from `
 repeats them through the ordinary endpoint. The refused command prints that step, and `restore` asks for each
 operator's `blockfed status` also if the backup has no named operator. Without the copy, the site is still readmitted.
 
+A later test found that no command repeats an operator's own revocation. If the replicas' directories are kept outside
+`federation/nodes/`, no copy lists it, so the runbook repeats `operator revoke`. `tests/known_issues/test_lost_state.py`
+has an expected failure for each of the two manual steps.
+
 **Rejected, not built.**
 
 - Accepting revocations from an unregistered certificate: the lost history may have revoked it.

@@ -5,12 +5,16 @@ import shutil
 
 import pytest
 
+from blockfed import Operator
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.membership import RevocationList
 from blockfed.server.cluster.backup import write_backup
 from tests.control.harness import create_cluster, run_command
 from tests.control.test_restore import move_data_aside, restore_cluster
 from tests.masks import harness as masks
 from tests.metadata.harness import run_scenario
+from tests.operations import harness as operations
+from tests.operations.test_lasting_revocations import get_site_states, restore_on_new_machine
 from tests.privacy import test_dp_cluster as dp_cluster
 from tests.privacy.dp_support import count_charged_steps, require_privacy
 
@@ -92,3 +96,37 @@ def test_command_that_changes_nothing_can_supersede_a_lost_one(tmp_path):
         commands = [action.command for action in cluster.operator.list_actions(TIMEOUT_SECONDS)]
 
     assert commands.count("version name") == 2
+
+
+def test_restore_keeps_a_revocation_by_an_operator_that_the_backup_lacks(tmp_path):
+    with operations.start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        cluster.enroll_site("a")
+        operations.run_command(cluster, "backup", tmp_path / "backup")
+        cluster.operator.add_operator("person", tmp_path / "person", role="operator", timeout=60)
+        with Operator(tmp_path / "person") as person:
+            person.revoke_site("a", 60)
+        restore_on_new_machine(cluster, tmp_path / "backup", RevocationList())
+        with Operator(tmp_path / "person") as person, contextlib.suppress(RequestError):
+            person.get_status(60)
+
+        assert get_site_states(cluster) == {"a": "revoked"}
+
+
+def test_restore_without_a_current_file_refuses_a_revoked_operator(tmp_path):
+    def is_accepted():
+        with Operator(tmp_path / "person") as person, contextlib.suppress(RequestError):
+            return bool(person.get_status(60))
+        return False
+
+    with operations.start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        cluster.operator.add_operator("person", tmp_path / "person", role="operator", timeout=60)
+        operations.run_command(cluster, "backup", tmp_path / "backup")
+        cluster.operator.revoke_operator("person", 60)
+        restore_on_new_machine(cluster, tmp_path / "backup", RevocationList())
+        cluster.operator.get_status(60)
+        was_accepted = is_accepted()
+        cluster.operator.revoke_operator("person", 60)
+        if is_accepted():
+            pytest.fail("the runbook's repeated `operator revoke` had no effect")
+
+        assert not was_accepted
