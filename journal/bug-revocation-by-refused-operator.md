@@ -36,3 +36,7 @@ the revoked credential ID, which is the one that the backup readmits.
 
 **Tests.** `test_site_revocation_outlasts_its_operators_revocation` and
 `test_new_directory_repeats_the_revocation_of_an_unregistered_operator`.
+
+**A regression.** Once a site is revoked, that record made invitations and enrollment raise `PermissionError` if a replica's
+directory in `federation/nodes/` is read-only, or is another user's with mode 0755. A missing one, or another user's with mode
+0700, is skipped. The test is `test_invitation_needs_no_writable_replica_directory`.

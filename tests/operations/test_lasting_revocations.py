@@ -6,6 +6,7 @@ import shutil
 import pytest
 
 from blockfed import Client, Operator, RequestError
+from blockfed.client.connection import REPLICA_FILE_NAME
 from blockfed.client.revocations import read_revocations
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.membership import (
@@ -246,3 +247,17 @@ def test_merged_list_drops_only_the_keys_that_have_expired():
     second = RevocationList(revoked_credentials=("k",), key_replacements={"k": ("new", 10**6)})
 
     assert first.merge_list(second, now=10**6) == second.replace(revoked_credentials=("site", "k"))
+
+
+@pytest.mark.xfail(strict=True, raises=OSError, reason="docs/known-issues.md")
+def test_invitation_needs_no_writable_replica_directory(tmp_path):
+    with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
+        cluster.enroll_site("a")
+        cluster.operator.revoke_site("a", 60)
+        directory = cluster.federation_directory / "nodes" / "unwritable"
+        (directory / "revocations.lock").mkdir(parents=True)  # fails for root too
+        (directory / REPLICA_FILE_NAME).touch()
+
+        cluster.operator.invite_sites([RosterEntry(name="b")], timeout=60)
+
+        assert get_site_states(cluster) == {"a": "revoked", "b": "invited"}
