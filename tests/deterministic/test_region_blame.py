@@ -70,6 +70,25 @@ def test_group_whose_only_machine_has_no_route_is_suspended_although_it_has_more
     assert run_scenario(scenario, worker_locations=REGIONS).counts["voided_rounds"] > 0
 
 
+@pytest.mark.parametrize("is_masked", [False, True], ids=["plaintext", "masked"])
+@pytest.mark.parametrize("common_end", REGIONS)
+def test_third_region_adds_the_sums_although_its_link_failed_in_an_earlier_round(
+    common_end, is_masked
+):
+    async def scenario(simulation):
+        nodes = list_workers(simulation, common_end)
+        for region in (region for region in REGIONS if region != common_end):
+            await simulation.wait_for_progress()
+            block_links(simulation, nodes, list_workers(simulation, region))
+            await simulation.wait_for_progress()
+            await simulation.wait_for_progress()
+            simulation.cluster.fabric.blocked_until.clear()
+
+    result = run_scenario(scenario, is_masked=is_masked, worker_locations=REGIONS)
+
+    assert result.counts["voided_rounds"] == 0
+
+
 def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=(), **options):
     """Return the sites whose updates become stale while us and eu cannot exchange sums."""
     uncounted_sites = []

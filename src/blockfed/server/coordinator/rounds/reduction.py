@@ -67,7 +67,8 @@ class Reducer:
             raise RequestError(ErrorCode.MISSING_STATE, f"groups {names} have sums, but no workers")
         regions = {name: assignment.group.region for name, assignment in assignments.items()}
         self._links.start_attempt(sealed.round.number, sealed.settings.rounds.duration_seconds)
-        candidates = select_roots(sealed, regions, self._links.count_failures())
+        round_counts = self._links.count_failures(sealed.round.number)
+        candidates = select_roots(sealed, regions, self._links.count_failures(), round_counts)
         chunks = context.layout.chunks
         excluded_blocks = {chunks[i].block for i, name in candidates.items() if name is None}
         sealed = sealed.hold_blocks(excluded_blocks, HoldReason.REGION_POLICY)

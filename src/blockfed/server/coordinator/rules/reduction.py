@@ -11,11 +11,15 @@ Link = tuple[str, str]
 
 
 def select_roots(
-    sealed: RoundSnapshot, regions: Mapping[str, str | None], failure_counts: Mapping[Link, int]
+    sealed: RoundSnapshot,
+    regions: Mapping[str, str | None],
+    failure_counts: Mapping[Link, int],
+    round_failure_counts: Mapping[Link, int] = {},
 ) -> dict[int, str | None]:
     """Return the root of each advancing chunk by its index, among the groups that `regions` maps.
 
-    A chunk has None if its sites' policies exclude every region.
+    A chunk has None if its sites' policies exclude every region. `round_failure_counts`, which has
+    only this round's failures, takes precedence, because an earlier round's link may be repaired.
     """
     all_regions = tuple(regions.values())
     allowed_regions = find_allowed_regions(sealed, sealed.round.table.members, all_regions)
@@ -26,6 +30,7 @@ def select_roots(
         costs = {
             name: (
                 failure_counts.get((name, name), 0),  # more recent than every link's failure
+                max((round_failure_counts.get((name, source), 0) for source in sources), default=0),
                 max((failure_counts.get((name, source), 0) for source in sources), default=0),
                 name not in sources,  # one more sum would be transferred
             )

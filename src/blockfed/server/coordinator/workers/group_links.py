@@ -73,13 +73,16 @@ class GroupLinks:
             f.is_mask_failure for f in self._failures
         )
 
-    def count_failures(self) -> Counter[Link]:
+    def count_failures(self, min_round_number: int = 0) -> Counter[Link]:
         """Return the recent failures between workers that still own chunks."""
         self._expire_failures()
         assignments = filter(None, (group.assignment for group in self._groups.values()))
         worker_ids = set[str]().union(*(a.placement.worker_ids for a in assignments))
         return Counter(
-            f.link for f in self._failures if all(end.worker_id in worker_ids for end in f.ends)
+            f.link
+            for f in self._failures
+            if f.round_number >= min_round_number
+            and all(end.worker_id in worker_ids for end in f.ends)
         )
 
     def record_mask_failure(self, worker: WorkerInfo, round_number: int) -> None:
