@@ -51,4 +51,4 @@ Each has an expected failure in `tests/known_issues/test_regions.py`.
 - If both faults last and both ends have restricted sites, rounds commit, but hold those sites' blocks. The seal precedes the failed transfer, and the suspended end's restricted site cannot resend elsewhere.
   With rounds of 10 s, three or four rounds advance during each suspension. With rounds of 60 s, none of four did. With rounds of 600 s, the end returned during the extension, and was voided four times: the commit took 953 s, and 353 s without the wait.
   A fix must exclude an end before the seal, or [relay the sums](bug-cut-link-turns.md). Neither was built.
-- If only one end of the cut link reaches the mask service, the choice of the end ignores that. When it suspends that end, nothing commits, as before this wait. No fix has been tried.
+- If only one end of the cut link reaches the mask service, the choice of the end ignores that. When it suspends that end, nothing commits, as before this wait. An independent test, by a model, also found that with two regions. No fix has been tried.

@@ -11,9 +11,13 @@
 
 **Cause.** A resend keeps the sealed acceptance, so that its weight cannot change. That record also names the group that a void applies to.
 
-**Fix.** The resend's batch replaces that name, and nothing else.
+**Fix.** The resend's batch replaces that name, and nothing else. Only a void of feature level 5, which has `voided_at`, applies to the new name.
 
-**Cost.** The state machine accepts a sealed member twice, so that a leader can load a round in which 0.4.0 has recorded that.
-A leader of 0.4.0 cannot load a round in which a newer one has folded such a member again after the new group's void. That was not run, and needs two voids in one round of a rolling upgrade.
+**What failed.** The first fix did so at every level. An independent test of it, by a model, upgraded only the leader, voided both groups and killed the leader.
+The elected replica of 0.4.0 exited at each start, in 3 of 3 runs: it applies a void to the group at the seal, so it read the second resend as that of a folded member.
+That had been predicted, and accepted without a run. Now every release derives the same members from the same batches.
 
-**Test.** `test_sealed_member_that_changed_its_group_counts_once_after_a_second_void` in `tests/deterministic/test_region_updates.py`.
+**Open.** Below level 5, a second void still holds the blocks, as in 0.4.0. Only the old group's void is harmless now, if that group has no sums, because it is then not recorded.
+Voiding both groups together was rejected on paper: it discards a healthy group's sums, and a third group may have folded other members of the old one.
+
+**Test.** The callers of `run_two_sealed_voids` in `tests/deterministic/test_region_updates.py` and `tests/known_issues/test_regions.py`.

@@ -110,13 +110,11 @@ def test_invalid_transition_changes_nothing(events, invalid_event):
     assert [vars(update), table.members, table.folded] == expected
 
 
-@pytest.mark.parametrize("is_voided", [True, False], ids=["resent", "folded twice by 0.4.0"])
-def test_sealed_member_changes_only_its_group_when_accepted_again(is_voided):
+def test_sealed_member_changes_only_its_group_when_accepted_again():
     table, acceptance = UpdateTable(), create_acceptance().replace(group_name="asia")
     table.accept_update(acceptance)
     table.apply_round_event(Event.SEAL)
-    if is_voided:
-        table.apply_round_event(Event.VOID)
+    table.apply_round_event(Event.VOID)
 
     table.accept_update(acceptance.replace(group_name="us", credential_id="other"))
 

@@ -26,11 +26,8 @@ async def discard_accumulators(
     refusals_by_site: Mapping[str, Refusal] = {},
 ) -> None:
     """Refuse the sites in `refusals_by_site`, and have the groups' other accepted sites resend."""
-    state_store, members = context.state_store, context.updates.members
-    updates = {
-        s: u for s, u in context.updates.folded.items() if members[s].group_name in group_names
-    }
-    if not updates:
+    state_store, updates = context.state_store, dict(context.updates.folded)
+    if state_store.round.last_batch_ids.keys().isdisjoint(group_names):
         return
     is_partial = any(context.groups)  # a group with a name implies feature level 4
     scope = f" in group {format_names(group_names)}" if is_partial else ""
@@ -46,7 +43,7 @@ async def discard_accumulators(
     await state_store.record_batch(void, refusals, lambda: True)
     context.schedule.restart_extension()
     context.schedule.extend_for_sites(state_store.list_voided_sites(), get_monotonic_time())
-    context.publish_changes(updates)
+    context.publish_changes([site for site in updates if site not in context.updates.folded])
 
 
 async def refuse_accepted_updates(

@@ -56,7 +56,6 @@ RECORD_TRANSITIONS = {
     (State.VOIDED, Event.RESTORE): State.VOIDED,  # from the keys of two feature levels
     (State.VOIDED, Event.EXPIRE): State.UNRECORDED,
     (State.SEALED, Event.VOID): State.LOST,
-    (State.SEALED, Event.ACCEPT): State.SEALED,  # only in batches that release 0.4.0 recorded
     (State.SEALED, Event.COMMIT): State.UNRECORDED,
     (State.LOST, Event.ACCEPT): State.SEALED,
     (State.LOST, Event.COMMIT): State.UNRECORDED,
@@ -161,7 +160,7 @@ class UpdateTable:
         """It overtakes its site's voided updates with the same or a lower base."""
         new = acceptance.update
         update = self.get_update(new.site, new.update_id)
-        if update.state in SEALED_STATES:  # the seal fixes all but the group that has folded it
+        if update.state is State.LOST:  # the seal fixes all but the group that has folded it
             acceptance = self.members[new.site].replace(group_name=acceptance.group_name)
         self.apply_event(update, Event.ACCEPT, acceptance)
         for other in list(self._by_site[new.site].values()):

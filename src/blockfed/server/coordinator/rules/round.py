@@ -60,6 +60,7 @@ class OpenRound:
         self.guard = OutlierFilter(layout, parent.ledger)
         self._metric_bytes = 0
         self.sealed_sections: tuple[SectionId, ...] = ()
+        self._sealed_group_names: dict[str, str] = {}  # by site: its group at the seal
         self.sealed_void_times: tuple[float, ...] = ()  # Unix times of the voids since the seal
         # By site, once a commit has begun to send sums across regions: the updates in those sums.
         self.reduced_update_ids: dict[str, str] = {}
@@ -128,12 +129,13 @@ class OpenRound:
         if batch.sealed_sections:
             self.sealed_sections = batch.sealed_sections
             self.table.apply_round_event(Event.SEAL)
+            self._sealed_group_names = {s: m.group_name for s, m in self.table.members.items()}
         if batch.voided_at:
             self.sealed_void_times += (batch.voided_at,)
         if batch.starts_reduction:
             self.reduced_update_ids = {site: u.update_id for site, u in self.updates.items()}
         if batch.discards_accumulators:
-            self._discard_accumulators(batch.voided_groups or tuple(self.last_batch_ids))
+            self._discard_accumulators(batch)
         for update in batch.updates:
             site, envelope = sites.get(update.site), batch.envelopes.get(update.site)
             current_id = site.credential_id if site else ""
@@ -160,10 +162,17 @@ class OpenRound:
     def get_last_batch_ids(self, group_name: str) -> LastBatchIds:
         return self.last_batch_ids.get(group_name, {})
 
-    def _discard_accumulators(self, group_names: Collection[str]) -> None:
+    def _discard_accumulators(self, void: BatchRecord) -> None:
+        """Below feature level 5, so without `voided_at`, a member counts in its group at the seal.
+
+        Release 0.4.0 reads `void` that way, and cannot load a resend of any other member.
+        """
+        group_names = void.voided_groups or tuple(self.last_batch_ids)
+        sealed_names = {} if void.voided_at else self._sealed_group_names
         self.last_batch_ids = {g: i for g, i in self.last_batch_ids.items() if g not in group_names}
         for site, update in list(self.updates.items()):
-            if (group_name := self.table.members[site].group_name) in group_names:
+            group_name = self.table.members[site].group_name
+            if sealed_names.get(site, group_name) in group_names:
                 self.table.apply_event(self.table.get_member(site), Event.VOID)
                 self.group_update_counts[group_name] -= 1
                 if not self.is_sealed:
