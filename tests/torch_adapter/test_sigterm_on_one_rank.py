@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib
-import os
 import signal
 import time
 
@@ -12,10 +11,9 @@ from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.torch import join_federation
-from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.parallel import ranks
 from blockfed.torch.termination import EXIT_STATUS
-from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
+from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_private_saves import enter_loop
 from tests.torch_adapter.test_sharded_exits import build_sharded_model, start_rank
 from tests.torch_adapter.test_trainer_exits import run_job
@@ -183,60 +181,6 @@ def test_handled_sigterm_resumes_the_round_if_its_rank_leaves_last(
     with contextlib.closing(loop):
         next(loop).resume_progress()
         assert model.common[0] == 1
-
-
-def terminate_second_rank_in_wait(rank, site_directory, is_sharded):
-    def signal_and_wait(*arguments, **options):
-        os.kill(process_ids[1], signal.SIGTERM)
-        return fetch_version(*arguments, **options)
-
-    def run_job():
-        for training_round in join_federation(model, site_directory, timeout=TIMEOUT):
-            train_step(model, 0)
-            training_round.submit(COUNTS)
-            # Only the first rank waits. The round stays open until the job has ended.
-            SiteProgress.fetch_version = signal_and_wait
-
-    distributed.all_gather_object(process_ids := [0, 0], os.getpid())
-    model = build_sharded_model() if is_sharded else DistributedDataParallel(StepModel())
-    fetch_version = SiteProgress.fetch_version
-    with pytest.raises(SystemExit, match=str(EXIT_STATUS)):
-        run_job()
-
-
-@pytest.mark.parametrize("is_sharded", [False, True])
-def test_sigterm_ends_the_wait_for_a_version(federation, tmp_path, is_sharded):
-    arguments = terminate_second_rank_in_wait, tmp_path, federation.enroll_site(), is_sharded
-    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
-
-    federation.commit_updates()
-    assert federation.fetch_values("common", 1) == [1]
-
-
-def handle_sigterm_in_wait(rank, site_directory):
-    def signal_and_wait(*arguments):
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGTERM)
-        time.sleep(termination.MAX_STEP_WAIT_SECONDS + 1)
-        fetch_version(*arguments)
-
-    distributed.all_gather_object(process_ids := [0, 0], os.getpid())
-    termination.MAX_STEP_WAIT_SECONDS, model, step_count = 5, build_sharded_model(), 0
-    fetch_version, SiteProgress.fetch_version = SiteProgress.fetch_version, signal_and_wait
-    if rank == 0:
-        signal.signal(signal.SIGTERM, lambda *_: None)
-    with (
-        contextlib.suppress(SystemExit),
-        enter_loop("rounds", model, site_directory) as finish_step,
-    ):
-        finish_step()
-        step_count += 1
-    assert step_count == 1
-
-
-def test_wait_for_a_version_does_not_shorten_the_time_after_a_handler(federation, tmp_path):
-    arguments = handle_sigterm_in_wait, tmp_path, federation.enroll_site()
-    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
 
 
 @pytest.mark.usefixtures("master_port")

@@ -57,7 +57,7 @@ class Termination:
         self._is_deferred = self._is_in_step = self._has_ranks = False
         self._is_overdue = self._is_timer_signal = self._has_raised = False
         self._is_sharded = self._is_interrupt_released = False
-        self._is_exit_postponed = self._is_timer_suspended = False
+        self._is_exit_postponed = False
         self._exit_deadline = math.inf  # unlike the timer, `postpone_exit` keeps it
         self._deferred_calls: dict[int, functools.partial[object]] = {}  # of the program's handlers
         self._interrupted_at: float | None = None  # of a SIGINT that is pending or has raised
@@ -108,39 +108,6 @@ class Termination:
         if _is_main_thread() and self._exit_callbacks:
             self.is_requested = True
             self.is_exit_due |= is_exit_due
-
-    @contextlib.contextmanager
-    def poll_remote_request(self, is_due: Callable[[], bool], seconds: float) -> Iterator[None]:
-        """Raise `SystemExit` in the block once `is_due`, which a thread calls every `seconds`."""
-        if not (_is_main_thread() and self._exit_callbacks):
-            yield
-            return
-        has_ended = threading.Event()
-
-        def poll_request() -> None:
-            while not has_ended.wait(seconds):
-                is_installed = isinstance(signal.getsignal(signal.SIGTERM), _Handler)
-                if is_installed and is_due() and not self.is_requested:
-                    self.is_requested = self.is_exit_due = self._is_overdue = True
-                    self._signal_main_thread(signal.SIGTERM)
-
-        thread = threading.Thread(target=poll_request, name="blockfed-sigterm", daemon=True)
-        try:
-            thread.start()
-            yield
-        finally:
-            has_ended.set()
-            if thread.is_alive():
-                thread.join()  # its signal must not arrive after the block
-
-    @contextlib.contextmanager
-    def suspend_timer(self) -> Iterator[None]:
-        """Start no timeout in a wait for another rank. Enter it inside `defer_exit`."""
-        self._is_timer_suspended |= _is_main_thread()
-        try:
-            yield
-        finally:
-            self._is_timer_suspended &= not _is_main_thread()
 
     @contextlib.contextmanager
     def release_interrupts(self) -> Iterator[None]:
@@ -328,10 +295,10 @@ class Termination:
         is_shared = self._is_sharded and self.has_default_interrupt
         is_unreleased = is_shared and not self._is_interrupt_released
         is_waiting = (self._is_in_step or is_unreleased) and not self._is_overdue
-        if self.is_exit_due and not self._is_timer_suspended:
+        if self.is_exit_due:
             self._exit_deadline = min(self._exit_deadline, time.monotonic() + MAX_STEP_WAIT_SECONDS)
         has_timeout = self._is_exit_expected or (is_waiting and self._deferred_calls)
-        if self._timer is None and has_timeout and not self._is_timer_suspended:
+        if self._timer is None and has_timeout:
             number = next(iter(self._deferred_calls), signal.SIGTERM)
             self._timer = threading.Timer(self._wait_seconds, self._interrupt_main_thread, [number])
             self._timer.daemon = True
@@ -354,11 +321,8 @@ class Termination:
         self._is_overdue = True
         # Otherwise only another rank's exit is due, and the program may have replaced the handler.
         if not self._is_exit_postponed or self.is_exit_due or self._deferred_calls:
-            self._signal_main_thread(number)
-
-    def _signal_main_thread(self, number: int) -> None:
-        self._is_timer_signal = True
-        signal.pthread_kill(threading.main_thread().ident or 0, number)
+            self._is_timer_signal = True
+            signal.pthread_kill(threading.main_thread().ident or 0, number)
 
     def _deliver_overdue_signals(self) -> None:
         """The main thread calls it instead of waiting for the timer's signal."""

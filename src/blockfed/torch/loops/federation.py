@@ -171,14 +171,12 @@ def _load_version(runner: RoundRunner[SiteProgress], after: int | None) -> None:
     @termination.defer_exit(False)
     def fetch_and_load() -> None:
         progress = runner.progress
-        with runner.ranks.watch_termination():
-            progress.fetch_version(after)
+        progress.fetch_version(after)
         progress.session.prepare_load(progress.base)
         progress.start_merge()
         progress.session.load_version(progress.base, {})
 
-    with runner.ranks.share_termination_in_waits():
-        runner.load_values(fetch_and_load)
+    runner.load_values(fetch_and_load)
     runner.start_round()
 
 

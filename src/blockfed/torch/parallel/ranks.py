@@ -4,7 +4,7 @@ import contextlib
 import pickle
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from concurrent.futures import wait
 from functools import partial
 from typing import Any, TypeVar, cast
@@ -38,7 +38,6 @@ from blockfed.torch.termination import termination
 HEARTBEAT_SECONDS = 0.1
 LAST_WAIT_SECONDS = 60
 TERMINATION_POLL_SECONDS = 0.5
-BROADCAST_POLL_SECONDS = 0.005
 
 Result = TypeVar("Result")
 
@@ -70,7 +69,6 @@ class RankGroup:
         self._recorder: RankRecorder | None = None
         self._next_poll_at = 0.0  # of `share_termination`
         self._sent_flag: str | None = None  # likewise
-        self._is_polling = False  # in `share_termination_in_waits`
         if not self.is_owner:
             discover_optimizers()  # the owner's session does so too
         if self.host_copy:
@@ -206,22 +204,6 @@ class RankGroup:
             if self._store.has_flag("exit"):
                 termination.record_remote_request(is_exit_due=True)
 
-    @contextlib.contextmanager
-    def share_termination_in_waits(self) -> Iterator[None]:
-        """The other ranks poll for the owner's results, as no handler runs in a collective."""
-        self._is_polling = not self.is_owner
-        try:
-            yield
-        finally:
-            self._is_polling = False
-
-    def watch_termination(self) -> contextlib.AbstractContextManager[None]:
-        """On the owner, raise `SystemExit` in the block after another rank's unhandled SIGTERM."""
-        if not (self._group and self._recorder):
-            return contextlib.nullcontext()
-        is_due = partial(self._store.has_flag, "exit")
-        return termination.poll_remote_request(is_due, TERMINATION_POLL_SECONDS)
-
     def wait_for_shards(self, leave_loop: Callable[[], None]) -> None:
         """Call it where ranks may arrive far apart, before a collective that no signal can end.
 
@@ -305,19 +287,10 @@ class RankGroup:
         """None, the result of most steps, takes a single collective."""
         has_value, values = torch.tensor([value is not None], device="cpu"), [value]
         with record_failure(self._control_group):
-            source, group = self._ranks[0], self._control_group
-            if work := distributed.broadcast(has_value, source, group, async_op=self._is_polling):
-                self._poll_broadcast(work)
+            distributed.broadcast(has_value, self._ranks[0], self._control_group)
             if has_value:
-                distributed.broadcast_object_list(values, source, group)
+                distributed.broadcast_object_list(values, self._ranks[0], self._control_group)
         return values[0]
-
-    def _poll_broadcast(self, work: Any) -> None:
-        with termination.suspend_timer():
-            while not work.is_completed():
-                self.share_termination()
-                time.sleep(BROADCAST_POLL_SECONDS)
-        work.wait()
 
 
 def _copy_error(error: BaseException) -> Any:
