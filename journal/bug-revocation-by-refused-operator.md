@@ -40,3 +40,4 @@ the revoked credential ID, which is the one that the backup readmits.
 **A regression.** Once a site is revoked, that record made invitations and enrollment raise `PermissionError` if a replica's
 directory in `federation/nodes/` is read-only, or is another user's with mode 0755. A missing one, or another user's with mode
 0700, is skipped. The test is `test_invitation_needs_no_writable_replica_directory`.
+They now log a warning and continue. The operator's own file is written first, and its commands repeat those revocations.

@@ -249,7 +249,6 @@ def test_merged_list_drops_only_the_keys_that_have_expired():
     assert first.merge_list(second, now=10**6) == second.replace(revoked_credentials=("site", "k"))
 
 
-@pytest.mark.xfail(strict=True, raises=OSError, reason="docs/known-issues.md")
 def test_invitation_needs_no_writable_replica_directory(tmp_path):
     with start_cluster(tmp_path, replica_count=1, worker_count=1) as cluster:
         cluster.enroll_site("a")

@@ -1,5 +1,6 @@
 """Adds sites to the registry, in as many requests as their number and size need."""
 
+import logging
 from collections import Counter
 from collections.abc import Iterator, Sequence
 
@@ -15,6 +16,8 @@ from blockfed.protocol.membership import (
     split_site_batches,
 )
 
+logger = logging.getLogger(__name__)
+
 
 def register_sites(
     operator: OperatorSession, sites: Sequence[SiteRecord], timeout: float | None
@@ -23,7 +26,12 @@ def register_sites(
     batches = list(split_site_batches(sites))
     if batches[1:]:  # the leader validates one batch at a time
         _validate_sites(operator, sites, timeout)
-    record_revoked_sites(operator, timeout)  # a new record replaces a revoked site's credential ID
+    try:  # a new record replaces a revoked site's credential ID
+        record_revoked_sites(operator, timeout)
+    except OSError as error:
+        if error.filename is None:  # the request failed, as with TimeoutError
+            raise
+        logger.warning("a copy of the revocations may be outdated at a restore: %s", error)
     for batch in batches:
         operator.call(ADD_SITES, batch, timeout)
         yield batch.sites
