@@ -14,8 +14,11 @@ A metric with a mean in those versions is current.
 
 Counting the latest version's 33 ancestors was rejected by reasoning: it would also change the selection after each ordinary rollback.
 
+**What failed.** An independent test, by a model, rolled back to an earlier restore's source. After a second restore, that rollback passed for a copy, and `--best` changed from 63 to 1.
+The previous record must now be a copy too. Two consecutive rollbacks to that source would still pass for copies.
+
 **Not changed.** `version compare` lists 33 numbers, and computes its `few sites` marks from that list. The alert starts again after 33 skipped numbers, and an absent site has no previous value from before them.
 
-**Cost.** One record for each restore among the newest versions, once for each leader, and the ledgers of the compared versions, as after a restore with a survivor.
+**Cost.** Two records for each restore among the newest versions, once for each leader, and the ledgers of the compared versions, as after a restore with a survivor.
 
 **Test.** `tests/control/test_best_version_after_restore.py`.

@@ -31,6 +31,7 @@ No fix was run for one more case. If nothing but such an unlogged command follow
 
 **After two versions without a command,** the copy dropped a lost action, like those that a ledger has. It now drops an action only if the latest ledger's `action_count` includes its sequence number,
 and otherwise keeps it as superseded, so that a restore names it. That costs one read of the latest record, in a thread, in each round that deletes an action; it was not timed.
+A copy can then have a gap, which the restore's warning missed, as an independent test by a model showed: it counted only the actions before the first one. It now counts every missing sequence number.
 **Still open:** a replica that was down from the loss until two versions later has not seen it. If it stays down, a restore from a later backup ignores its old rounds. If it returns after a later command has committed, the count includes the reused number.
 
 **Cost.** One read of the copies at the start, and the decoding of each changed charge or statistic.

@@ -106,6 +106,9 @@ An independent test of the first version, by a model, found a regression and six
 The remaining ones differ from another flag in under 11 rows, as a copy does.
 With 60 rare flags of 30,000 rows, the summaries took 1.6 instead of 0.9 CPU seconds for Booleans, and 0.6 instead of 0.4 for numbers, in one run each.
 
+**A cost, found by** an independent test, by a model. A summary that would be sent again may have a cell that is now small, and that cell counts as nested with every other feature, so new features are omitted.
+That was so before, but now applies to the summaries of 0.4.0 too. It fails closed, and is listed; no fix was attempted.
+
 **Still open.** The other classes need the history to identify a column. `{a: 40, k: 70}` followed by `{k: 41}` has the same counts whether `k` has changed or now names the first column.
 
 **Tests.** `test_changed_copy_in_the_same_report_is_omitted` and `test_only_known_issues_reveal_a_small_change` failed before.

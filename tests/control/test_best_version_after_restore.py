@@ -33,6 +33,24 @@ def test_restores_do_not_change_the_best_version(cluster, clients, tmp_path):  #
         assert cluster.operator.find_best_version("auc", timeout=60) == 2
 
 
+def test_rollback_to_a_restored_version_is_no_copy(cluster, clients, tmp_path):  # noqa: F811
+    """The versions before the first restore would make 4 sites typical."""
+    for _ in range(12):
+        source_number = commit_and_evaluate(cluster, clients, auc=[0.6] * 4)
+    cluster.operator.pin_version(source_number)
+    back_up_and_restore(cluster, tmp_path / "backup-0")
+    for _ in range(35):
+        cluster.close_round()
+    cluster.operator.roll_back(source_number)
+    for auc in [0.6] * 12 + [0.9]:
+        number = commit_and_evaluate(cluster, clients[:2], auc=[auc] * 2)
+    assert cluster.operator.find_best_version("auc", timeout=60) == number
+
+    back_up_and_restore(cluster, tmp_path / "backup-1")
+
+    assert cluster.operator.find_best_version("auc", timeout=60) == number
+
+
 def test_restore_does_not_end_a_study_early(cluster, clients, tmp_path):  # noqa: F811
     """Version 1 would be the best of the retained versions, and 6 rounds follow it."""
     cluster.operator.change_settings(

@@ -38,6 +38,17 @@ def test_added_flag_is_sent_beside_a_corrected_one(tmp_path, corrected_count):
     assert "smoker" in prepare_report(tmp_path, {"xray": 200}, features, None).report.features
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_added_feature_is_sent_beside_a_category_that_has_become_small(tmp_path):
+    scanners = np.array(["a"] * 600 + ["b"] * 388 + ["c"] * 12, dtype=object)
+    first = prepare_report(tmp_path, {"xray": 1000}, {"scanner": scanners}, None)
+    write_record(tmp_path / HISTORY_FILE_NAME, first.history)
+
+    features = {"bmi": np.random.default_rng(0).normal(25, 4, 998), "scanner": scanners[:998]}
+
+    assert "bmi" in prepare_report(tmp_path, {"xray": 998}, features, None).report.features
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
 def test_renamed_flag_beside_one_with_its_old_counts_reveals_no_value(tmp_path):
     indexes = np.arange(200)

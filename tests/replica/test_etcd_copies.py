@@ -227,6 +227,14 @@ def test_restore_repeats_a_lost_action_that_another_command_follows(
     assert LOST_NAME in restore_histories([LOST_NAME], [later_action])
 
 
+@pytest.mark.parametrize("sequences", [(0, 1), (0, 3), (2, 3)])
+def test_restore_counts_the_actions_that_the_survivor_missed(restore_histories, caplog, sequences):
+    actions = [LATER_PIN.replace(sequence=sequence) for sequence in sequences]
+
+    assert restore_histories(actions) == actions
+    assert ("lacks 2 of the actions" in caplog.text) == (sequences != (0, 1))
+
+
 @pytest.mark.parametrize("action_count", [0, 1], ids=["lost", "committed"])
 def test_restore_names_a_lost_action_after_two_versions(
     run_replica, tmp_path, caplog, action_count

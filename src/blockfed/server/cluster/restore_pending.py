@@ -42,8 +42,9 @@ def read_pending_actions(
         lost_actions += [a for a in copied_actions if a.sequence >= min(reused)]
         copied_actions = [a for a in copied_actions if a.sequence < min(reused)]
     actions = list_new_actions(restored.ledger, copied_actions)
-    if actions and (count := actions[0].sequence - restored.ledger.action_count):
-        message = "the survivor's open round lacks the first %d actions after version %d"
+    last_sequence = actions[-1].sequence if actions else -1
+    if (count := last_sequence + 1 - restored.ledger.action_count - len(actions)) > 0:
+        message = "the survivor lacks %d of the actions after version %d"
         logger.warning(message, count, restored.manifest.number)
     if lost_actions:
         _warn_of_lost_actions(lost_actions, [*logged_actions, *actions, *earlier_actions])

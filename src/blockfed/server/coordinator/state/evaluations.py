@@ -372,6 +372,7 @@ class EvaluationHistory:
                 source is not None
                 and state.is_loss_accepted(number - 2)
                 and await self._read_rollback_source(source + 1) == source
+                and await self._read_rollback_source(max(number - 1, source + 1)) == source
             ):
                 number = source
             else:
