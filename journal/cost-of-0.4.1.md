@@ -11,11 +11,11 @@
 
 The ranges overlap. This workload has no PyTorch loop and no evaluations, whose costs are in the bugs' own files.
 
-`python -m benchmarks.step_overhead 256 60` on the same kind of machine, alternating, at 75688b93. Each figure is the step rate in a continuous loop, relative to that without a site, as the range of a run's three pairs.
+`python -m benchmarks.step_overhead 256 60` on the same kind of machine, alternating, at d6c2f497. Each figure is the step rate in a continuous loop, relative to that without a site, as the range of a run's three pairs.
 
 | Release | Step rate, % |
 |---|---|
-| 0.4.0 | 86.3-89.4, 87.0-89.5, 89.0-91.0 |
-| 0.4.1 | 80.8-82.3, 80.9-82.1, 81.4-82.4 |
+| 0.4.0 | 87.2-88.9, 87.7-88.4, 88.6-89.8 |
+| 0.4.1 | 81.2-82.2, 80.8-82.2, 81.5-82.1 |
 
-The loop adds 3.4 to 4.2 ms to a step of 15 to 18 ms, against 1.5 to 2.6 ms.
+The loop adds 3.4 to 4.1 ms to a step of 16 to 18 ms, against 2.0 to 2.6 ms.
