@@ -58,7 +58,7 @@ METHOD = """## Method
 
 - Processes stand for machines, and share the cores, the memory and one disk. The network is loopback. The machine's counters include any other load.
 - The **wire floor** is `transfer_floor.py` on the same cores: bare mutual-TLS sockets that move the round's bytes up and then down, for 400 sites. It is measured once, and scaled to each round's bytes. It sends one cache-resident buffer and discards it. It leaves out handshakes, checksums, decoding, folding, backups, the commit, disks and emulated links, and ignores `--site-cores` and `--server-cores`.
-- Times are seconds from the round's start, for the on-time sites. Requests are timed at the caller, and a poll includes its wait. The leader stops waiting at a majority of the replicas, so a later one has no finish time. Simulated sites encode nothing and never persist an update.
+- Times are seconds from the round's start, for the on-time sites. Requests are timed at the caller, and a poll includes its wait. The leader stops waiting at a majority of the replicas, so a later one has no finish time, or that of an early vote. The commit's rows include those early votes. Simulated sites encode nothing and never persist an update.
 - The intervals are: upload, until 90% are accepted; commit, from the last acceptance until the version is published, with any wait for a deadline; download, from then until 90% hold it; round, from the start until then.
 - A process is runnable if any thread is, else blocked if any is in uninterruptible sleep (disk or a kernel lock), else asleep. These states are sampled. Cores, run-queue threads and bytes are kernel counters, interpolated between samples. An interval of few samples is imprecise.
 - **Inferred:** runnable time is divided between the run queue and the CPU by `schedstat`, and CPU time between computing, sending (TLS and socket, both directions) and file I/O by the `perf` samples. Disk is blocked time plus file I/O. Without `perf`, all CPU time counts as computing. etcd's own code counts as other.
@@ -175,12 +175,12 @@ class RoundTables:
             limits["The slowest emulated link alone"] = report["slowest_link_seconds"]
         name = "Inferred: the turnaround's measured CPU time, spread evenly over all cores"
         limits[name] = cores * report["turnaround_max_seconds"] / self._raw["core_count"]
-        turnaround = report["turnaround_p99_seconds"]
-        rows = [("**Turnaround**, 99% of the sites", turnaround, "")]
-        rows.append(("Turnaround, the last site", report["turnaround_max_seconds"], ""))
+        turnaround = report["turnaround_max_seconds"]
+        rows = [("**Turnaround**, 99% of the sites", report["turnaround_p99_seconds"], "")]
+        rows.append(("Turnaround, the last site", turnaround, ""))
         rows += ((name, seconds, turnaround / seconds) for name, seconds in limits.items())
         title = f"{len(self._sites)} sites, {gigabytes[0]:.1f} GB up, {gigabytes[1]:.1f} GB down"
-        return format_table(title, ("", "Seconds", "Turnaround / limit"), rows)
+        return format_table(title, ("", "Seconds", "Last site / limit"), rows)
 
     def _format_phases(self):
         def summarize_times(times):

@@ -1,5 +1,7 @@
 """The numbers that a restore skips do not count among the newest versions."""
 
+import pytest
+
 from blockfed.server.cluster.backup import write_backup
 from tests.control.test_best_version_lineage import (  # noqa: F401
     clients,
@@ -9,6 +11,7 @@ from tests.control.test_best_version_lineage import (  # noqa: F401
 from tests.control.test_model_changes import restore_cluster
 
 SKIPPED_NUMBER_COUNT = 40
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
 
 
 def back_up_and_restore(cluster, backup_directory):  # noqa: F811
@@ -33,7 +36,8 @@ def test_restores_do_not_change_the_best_version(cluster, clients, tmp_path):  #
         assert cluster.operator.find_best_version("auc", timeout=60) == 2
 
 
-def test_rollback_to_a_restored_version_is_no_copy(cluster, clients, tmp_path):  # noqa: F811
+@pytest.mark.parametrize("count", [1, pytest.param(2, marks=KNOWN_ISSUE)])
+def test_rollback_to_a_restored_version_is_no_copy(cluster, clients, tmp_path, count):  # noqa: F811
     """The versions before the first restore would make 4 sites typical."""
     for _ in range(12):
         source_number = commit_and_evaluate(cluster, clients, auc=[0.6] * 4)
@@ -41,7 +45,8 @@ def test_rollback_to_a_restored_version_is_no_copy(cluster, clients, tmp_path): 
     back_up_and_restore(cluster, tmp_path / "backup-0")
     for _ in range(35):
         cluster.close_round()
-    cluster.operator.roll_back(source_number)
+    for _ in range(count):
+        cluster.operator.roll_back(source_number)
     for auc in [0.6] * 12 + [0.9]:
         number = commit_and_evaluate(cluster, clients[:2], auc=[auc] * 2)
     assert cluster.operator.find_best_version("auc", timeout=60) == number
