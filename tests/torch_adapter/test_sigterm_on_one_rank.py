@@ -2,8 +2,11 @@
 
 import contextlib
 import importlib
+import operator
+import os
 import signal
 import time
+from functools import partial
 
 import pytest
 import torch
@@ -11,9 +14,11 @@ from torch import distributed
 from torch.nn.parallel import DistributedDataParallel
 
 from blockfed.torch import join_federation
+from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.parallel import ranks
 from blockfed.torch.termination import EXIT_STATUS
-from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
+from tests.support import wait_until
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_private_saves import enter_loop
 from tests.torch_adapter.test_sharded_exits import build_sharded_model, start_rank
 from tests.torch_adapter.test_trainer_exits import run_job
@@ -181,6 +186,89 @@ def test_handled_sigterm_resumes_the_round_if_its_rank_leaves_last(
     with contextlib.closing(loop):
         next(loop).resume_progress()
         assert model.common[0] == 1
+
+
+def send_sigterm_in_next_wait(directory, target_ranks):
+    """Call it on both ranks. Rank 0 signals `target_ranks` once rank 1 waits for its result.
+
+    It then writes its monotonic time to the file `signaled`, and fetches the version.
+    """
+
+    def broadcast_and_mark(*arguments, **options):
+        distributed.broadcast = broadcast
+        work = broadcast(*arguments, **options, async_op=True)
+        # No bytecode, and so no signal handler, runs between these two C functions.
+        functions = partial(os.mkdir, str(directory / "waiting")), work.wait
+        list(map(operator.methodcaller("__call__"), functions))
+
+    def run_and_patch(group, function, *arguments):
+        if getattr(function, "__name__", "") == "fetch_and_load":
+            ranks.RankGroup.run_and_broadcast = run_and_broadcast
+            distributed.broadcast = broadcast_and_mark
+        return run_and_broadcast(group, function, *arguments)
+
+    def signal_and_fetch(*arguments):
+        wait_until((directory / "waiting").exists, TIMEOUT)
+        for rank in target_ranks:
+            os.kill(process_ids[rank], signal.SIGTERM)
+        (directory / "signaled").write_text(str(time.monotonic()))
+        fetch_version(*arguments)
+
+    distributed.all_gather_object(process_ids := [0, 0], os.getpid())
+    broadcast, run_and_broadcast = distributed.broadcast, ranks.RankGroup.run_and_broadcast
+    fetch_version, SiteProgress.fetch_version = SiteProgress.fetch_version, signal_and_fetch
+    if distributed.get_rank() == 1:
+        ranks.RankGroup.run_and_broadcast = run_and_patch
+
+
+def terminate_second_rank_in_wait(rank, site_directory, directory, is_sharded):
+    def run_job():
+        loop = join_federation(model, site_directory, timeout=TIMEOUT)
+        with contextlib.closing(loop):
+            training_round = next(loop)
+            train_step(model, 0)
+            training_round.submit(COUNTS)
+            send_sigterm_in_next_wait(directory, [1])
+            training_round = next(loop)
+            wait_until(lambda: training_round.finish_step(COUNTS, example_count=0), TIMEOUT)
+
+    termination.MAX_STEP_WAIT_SECONDS = 3600  # only a boundary ends the ranks
+    model = build_sharded_model() if is_sharded else DistributedDataParallel(StepModel())
+    with pytest.raises(SystemExit, match=str(EXIT_STATUS)):
+        run_job()
+
+
+@pytest.mark.parametrize("is_sharded", [False, True])
+def test_all_ranks_exit_after_the_wait_for_a_version(federation, tmp_path, is_sharded):
+    arguments = terminate_second_rank_in_wait, tmp_path, federation.enroll_site(), tmp_path
+    context = torch.multiprocessing.spawn(start_rank, (*arguments, is_sharded), 2, join=False)
+    wait_until(lambda: (tmp_path / "signaled").exists() or context.join(0), 3 * TIMEOUT)
+    federation.commit_updates()
+    wait_until(lambda: context.join(0), 2 * TIMEOUT)
+
+    assert federation.fetch_values("common", 1) == [1]
+
+
+def handle_sigterm_in_wait(rank, site_directory, directory):
+    termination.MAX_STEP_WAIT_SECONDS, model, deadlines = 3600, build_sharded_model(), []
+    send_sigterm_in_next_wait(directory, [1, 0])
+    if rank == 0:
+        signal.signal(signal.SIGTERM, lambda *_: None)
+    with (
+        contextlib.suppress(SystemExit),
+        enter_loop("rounds", model, site_directory) as finish_step,
+    ):
+        finish_step()
+        deadlines.append(termination.termination._exit_deadline)
+    (deadline,) = deadlines
+    if rank == 1:  # its timeout starts after the wait, not at the signal
+        signaled_at = float((directory / "signaled").read_text())
+        assert signaled_at < deadline - termination.MAX_STEP_WAIT_SECONDS < time.monotonic()
+
+
+def test_wait_for_a_version_does_not_shorten_the_time_after_a_handler(federation, tmp_path):
+    arguments = handle_sigterm_in_wait, tmp_path, federation.enroll_site(), tmp_path
+    torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
 
 
 @pytest.mark.usefixtures("master_port")
