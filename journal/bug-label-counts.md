@@ -31,10 +31,10 @@ Estimating the label for an unshuffled Lightning loader would pass a head of one
 
 | Symptom, with a minimum of 20 | Cause | Fix |
 |---|---|---|
-| Lightning sent a head of one example, with `{"xray": 600, "ecg": 600, "tb": 700}` of 1,200 unshuffled rows. This was a regression from the third fix. | The largest declared count was taken for the data set's rows, so the label seemed to be in every row. | The label is compared with the data set's length, or without one with the sum of the other declared counts. The estimate for shuffled rows uses that length too. |
+| Lightning sent a head of one example, with `{"xray": 600, "ecg": 600, "tb": 700}` of 1,200 unshuffled rows. This was a regression from the third fix. | The largest declared count was taken for the data set's rows, so the label seemed to be in every row. | The label is compared with the data set's length, or without one with the sum of the other declared counts (later only of the modalities; see below). The estimate for shuffled rows uses that length too. |
 | `tb_loss` of one example was sent with `example_count=25` or `{"xray": 25}`. Release 0.4.0 has it too. | A metric had the number, or the largest count, for a label that the step did not count. | For metrics, a partial label has 0 unless a mapping counts it. The default minimum of 1 omits no metric. |
 
-**Cost.** With several modalities, an unshuffled data set without a length needs a count of each label.
+**Cost.** With several modalities, an unshuffled data set without a length needs a count of each label. Otherwise the whole update is withheld, also if the modalities are paired.
 
 **Still open**, each with an expected failure.
 
@@ -42,3 +42,20 @@ Estimating the label for an unshuffled Lightning loader would pass a head of one
   labelled, 1,000 draws passed with 14, 15 and 8 labelled draws: in two jobs, in two half epochs and with replacement. No fix was built. Without the certain
   part, a whole epoch of a small label sends nothing again, and a part for each pass needs epoch boundaries that a loop does not report, and a stored count.
 - A loop without a trainer does not know the data set's length, so a label above every modality still seems to be in every row.
+
+## A third test
+
+**Found by** an independent test of the second fixes, by a model.
+
+| Symptom, with a minimum of 20 | Cause | Fix |
+|---|---|---|
+| A stream with `{"xray": 1200, "xray_encoder": 1200, "tb": 1200}` sent no update. This was a regression from the second fixes. | The block's name was summed as another modality. | Only modalities are summed, with those that a block's count implies. If there is none, the blocks are. |
+| `tb_loss` of one example was sent if the head was counted by its block's name. Release 0.4.0 has it too. | Only a declared label could be partial. | For metrics, a label that is not in `example_counts` also has 0 unless a mapping counts it. |
+
+**Cost.** With a minimum above 1, such a metric is omitted even if the head's count is large. The block's count was not substituted, because one number also counts for a block name.
+
+**Still open**, each with an expected failure in `tests/known_issues/test_unproven_training.py`. No fix was attempted.
+
+- Without `count_examples`, `compute_shares` takes the largest declared count for the rows of a data set without a length, so `_verify_row_shares` finds no missing row.
+  With `{"xray": 600, "ecg": 600}` of 1,200 sorted rows, an encoder of one example was sent, as in 0.4.0. So was a head, also from a dict of two loaders. The sum would refuse paired streams, which work.
+- A stream of paired modalities with an uncounted label in every row sends no update. That is the cost of the second fixes; release 0.4.0 sent it.

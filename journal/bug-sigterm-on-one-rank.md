@@ -62,8 +62,12 @@ An independent test of it, by a model, found three regressions. Their causes are
 The original bug costs only time, and two of these lose work. So the attempt was removed whole, and the bug is listed again. No repair was tried.
 The wrong guess was that handlers can run in that wait without further effect: every other signal's handler then runs there too.
 
-The attempt's test of that timeout went with it, and is in the patch. Without the attempt, it fails if the signal is sent as rank 0 starts its fetch, and passes
-with a delay of 1 ms, 1 s or 1.1 s, exactly as before all three fixes (one run each). By reading, a signal just before rank 1 enters the broadcast starts its timeout, which the wait then uses up.
+The attempt's test of that timeout is in the patch. Without the attempt, it fails if the signal is sent as rank 0 starts its fetch, and passes
+with a delay of 1 ms, 1 s or 1.1 s, exactly as before all three fixes (one run each). By reading, a signal before rank 1 enters the broadcast starts its timeout, which the wait then uses up.
+The test is restored with its signal ordered after rank 1's entry, and compares the deadline instead of sleeping. Another checks that all ranks exit with 143 after the wait.
+
+That window is not 1 ms, but all of the program's code between the last boundary and the wait. A later independent test, by a model, sent SIGTERM to all FSDP2 ranks in 3 s of such code, with a handler on rank 0 only, and the version arrived 18 s later.
+Rank 1 exited after the load, and rank 0 failed in Gloo before the program's checkpoint, as in 0.4.0. No step was lost. No fix was attempted; `tests/known_issues/test_sigterm_on_ranks.py` has the expected failure.
 
 ## Two older faults, still open
 

@@ -18,8 +18,9 @@ from blockfed.torch.loops.site_progress import SiteProgress
 from blockfed.torch.parallel import exit_barrier
 from blockfed.torch.parallel.ranks import RankGroup
 from blockfed.torch.termination import termination
+from tests.support import wait_until
 from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
-from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
+from tests.torch_adapter.step_model import COUNTS, TIMEOUT, StepModel, train_step
 from tests.torch_adapter.test_private_saves import enter_loop
 from tests.torch_adapter.test_sharded_exits import build_sharded_model, start_rank
 
@@ -147,3 +148,44 @@ def test_sigterm_on_the_second_rank_ends_the_wait_for_a_version(federation, tmp_
     torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
 
     assert not timeout_path.exists()
+
+
+def signal_before_wait(rank, site_directory, checkpoint_path):
+    """Rank 1's timer starts after `submit`, and expires in the wait for the next version."""
+
+    def expire_and_load(*arguments):
+        termination._interrupt_main_thread(signal.SIGTERM)  # the timer's function
+        return run_and_broadcast(*arguments)
+
+    module = sys.modules[type(termination).__module__]
+    module.MAX_STEP_WAIT_SECONDS, module.ALIGNMENT_SECONDS = 3600, 0
+    exit_barrier.FAILURE_WAIT_SECONDS = 1
+    model, run_and_broadcast = build_sharded_model(), RankGroup.run_and_broadcast
+    if rank == 0:
+        signal.signal(signal.SIGTERM, lambda *_: None)
+    loop = join_federation(model, site_directory, timeout=TIMEOUT)
+    with contextlib.suppress(SystemExit, RuntimeError, BlockfedError), contextlib.closing(loop):
+        training_round = next(loop)
+        train_step(model, 0)
+        training_round.submit(COUNTS)
+        signal.raise_signal(signal.SIGTERM)
+        if rank == 1:
+            RankGroup.run_and_broadcast = expire_and_load
+        training_round = next(loop)
+        train_step(model, 0)
+        training_round.finish_step(COUNTS, example_count=1)
+        checkpoint_path.touch()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_sigterm_before_a_long_wait_lets_the_program_save(federation, tmp_path):  # noqa: F811
+    checkpoint_path = tmp_path / "checkpoint"
+    arguments = signal_before_wait, tmp_path, federation.enroll_site(), checkpoint_path
+    context = torch.multiprocessing.spawn(start_rank, arguments, nprocs=2, join=False)
+    try:
+        federation.commit_updates()
+        wait_until(lambda: context.join(0), 2 * TIMEOUT)
+    except AssertionError as error:
+        pytest.fail(f"the job did not submit and end: {error}")
+
+    assert checkpoint_path.exists()

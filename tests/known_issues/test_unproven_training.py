@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 import torch
 from torch import nn
+from torch._subclasses import FakeTensorMode
 from torch.utils.data import DataLoader, RandomSampler
 
 from blockfed.torch.loops.examples import BatchCounter, ExampleCounter, convert_step_examples
@@ -104,3 +105,36 @@ def test_label_above_every_modality_is_not_in_every_row():
     counter.count_step({"xray": 20})
 
     assert counter.compute_known_counts(["head"])["head"] < 20
+
+
+@expect_failure("without a length, the estimate takes the largest declared count for the rows")
+def test_estimate_of_a_stream_allows_for_disjoint_modalities():
+    counter, counts = BatchCounter(None), {"xray": 600, "ecg": 600}  # 1,200 sorted rows
+    counter.add_batch(96)  # one has an ECG
+
+    assert counter.compute_shares(counts).discount_estimate("ecg", counter.finish_step(counts)) < 20
+
+
+@expect_failure("without a length, paired modalities cannot be told from disjoint ones")
+def test_paired_stream_has_the_rows_of_one_modality():
+    counts = {"xray": 1200, "ecg": 1200, "relapse": 1200}
+    schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, LABEL_CONFIG)
+    modality_total = ExampleCounter(SimpleNamespace(schema=schema)).sum_modality_counts(counts)
+
+    assert BatchCounter(None).compute_row_count(counts, modality_total) == 1200
+
+
+@expect_failure("a fake tensor's values are unreadable, which counts as data")
+def test_placeholder_after_a_fake_pass_is_left_out(create_site):  # noqa: F811
+    site, placeholders = create_site(encoder := Encoder(0)), [torch.zeros(4, 8)] * 3
+
+    def encode(rows, _):
+        with FakeTensorMode(allow_non_fake_inputs=True) as mode:
+            encoder(mode.from_tensor(rows))
+        return encoder(rows)
+
+    if site.declare_blocks(lambda x, _: encoder(x), generate_batches([4] * 3)) != ALL_BLOCKS:
+        pytest.fail("the round with data was not declared")
+    if site.declare_blocks(lambda x, _: encoder(x), placeholders) != {"other"}:
+        pytest.fail("the placeholder was declared without a fake pass")
+    assert site.declare_blocks(encode, placeholders) == {"other"}

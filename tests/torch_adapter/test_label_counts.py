@@ -1,15 +1,17 @@
 """A head counts toward `min_example_count` by the examples that have its label."""
 
 import uuid
+from types import SimpleNamespace
 
 import pytest
 import torch
 from torch import nn
-from torch.utils.data import DataLoader
+from torch.utils.data import DataLoader, IterableDataset
 
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, write_initial_model
-from blockfed.torch.loops.examples import BatchCounter
+from blockfed.torch.loops.examples import BatchCounter, ExampleCounter
+from tests.torch_adapter.models import make_version
 from tests.torch_adapter.test_lightning import lightning
 from tests.torch_adapter.test_lightning_hooks import build_trainer
 
@@ -177,7 +179,42 @@ def test_label_above_every_modality_is_compared_with_the_data_set(
 def test_modalities_may_be_disjoint_in_a_data_set_without_a_length(loader, row_count):
     counts = {"xray": 600, "ecg": 600, "relapse": 700}
 
-    assert BatchCounter(loader).compute_row_count(counts, ["relapse"]) == row_count
+    assert BatchCounter(loader).compute_row_count(counts, 1200) == row_count
+
+
+@pytest.mark.parametrize(
+    ("counts", "expected_total"),
+    [
+        ({"xray": 600, "ecg": 600, "relapse": 700}, 1200),
+        ({"xray": 600, "encoder": 600, "head": 600}, 600),
+        ({"encoder": 600, "ecg": 600}, 1200),
+        ({"head": 600, "relapse": 700}, 600),
+    ],
+)
+def test_each_modality_is_summed_once(counts, expected_total):
+    schema, _ = make_version(build_model().state_dict(), CONFIG)
+    counter = ExampleCounter(SimpleNamespace(schema=schema))
+
+    assert counter.sum_modality_counts(counts) == expected_total
+
+
+class RowStream(IterableDataset):
+    def __iter__(self):
+        return iter(range(1200))
+
+
+@pytest.mark.parametrize(("label_count", "is_sent"), [(1200, True), (700, False)])
+def test_block_name_adds_no_rows_to_a_stream(cluster, label_count, is_sent):
+    counts = {"xray": 1200, "encoder": 1200, "relapse": label_count}
+
+    def count_examples(batch):
+        return {"xray": len(batch), "encoder": len(batch)}
+
+    trainer = build_trainer(enroll_site(cluster), counts, count_examples=count_examples)
+    trainer.limit_train_batches = 3
+    trainer.fit(Classifier(), DataLoader(RowStream(), 10))
+
+    assert (commit_trained_counts(cluster) is not None) == is_sent
 
 
 @pytest.mark.parametrize(
@@ -197,6 +234,28 @@ def test_metric_of_a_partial_label_needs_that_labels_count(
     with join_continuously(model := build_model(), directory, counts, timeout=60) as site:
         take_step(model)
         site.finish_step(example_count={"xray": 100, "relapse": 40})
+        site.finish_step({"loss": 1.0, "relapse_loss": 2.0}, example_count=example_count)
+
+    (update,) = cluster.operator.get_record(cluster.close_round(timeout=60)).ledger.updates
+    assert update.metrics == {"loss": 1.0} | ({"relapse_loss": 2.0} if is_sent else {})
+
+
+@pytest.mark.parametrize(
+    ("minimum", "example_count", "is_sent"),
+    [
+        (20, {"xray": 25, "head": 1}, False),
+        (20, 25, False),
+        (20, {"xray": 25, "head": 20, "relapse": 20}, True),
+        (1, {"xray": 25, "head": 1}, True),
+    ],
+)
+def test_metric_of_an_undeclared_label_needs_that_labels_count(
+    cluster, minimum, example_count, is_sent
+):
+    directory, counts = enroll_site(cluster, minimum), {"xray": 1000, "head": 40}
+    with join_continuously(model := build_model(), directory, counts, timeout=60) as site:
+        take_step(model)
+        site.finish_step(example_count={"xray": 100, "head": 40})
         site.finish_step({"loss": 1.0, "relapse_loss": 2.0}, example_count=example_count)
 
     (update,) = cluster.operator.get_record(cluster.close_round(timeout=60)).ledger.updates

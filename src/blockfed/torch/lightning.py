@@ -193,7 +193,8 @@ class FederationCallback(ContinuousCallback, Callback):  # type: ignore[misc]
         examples, counts = self.site._runner.progress.limiter.examples, self.site.example_counts
         labels = examples.labels - self._counted_keys
         shares = self.batch_counter.compute_shares(counts)
-        examples.row_count = self.batch_counter.compute_row_count(counts, examples.labels)
+        modality_total = examples.sum_modality_counts(counts)
+        examples.row_count = self.batch_counter.compute_row_count(counts, modality_total)
         if shares.is_shuffled and shares.counts == counts:
             return labels
         return labels - {x for x in counts if shares.counts[x] < examples.row_count}

@@ -199,7 +199,9 @@ class ContinuousSite:
         step_counts = convert_step_examples(example_count, self.example_counts)
         self._is_ready = False
         if metrics and self._ranks.is_owner:  # a label's metric needs that label's own count
-            labels = self._runner.progress.limiter.examples.list_partial_labels(self.example_counts)
+            examples = self._runner.progress.limiter.examples
+            labels = examples.list_partial_labels(self.example_counts)
+            labels |= examples.labels - self.example_counts.keys()
             counted_keys = example_count if isinstance(example_count, Mapping) else ()
             step_counts |= dict.fromkeys(labels.difference(counted_keys), 0)
         self._metrics.record_values(metrics or {}, step_counts)

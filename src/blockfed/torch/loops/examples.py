@@ -92,6 +92,12 @@ class ExampleCounter:
         labels = self.labels & example_counts.keys()
         return {x for x in labels if example_counts[x] < max(example_counts.values())}
 
+    def sum_modality_counts(self, example_counts: Mapping[str, int]) -> int:
+        """Include the modalities that a block's count implies. Without any, sum the blocks."""
+        counts = add_modality_counts(self._schema, example_counts)
+        modalities = counts.keys() - list_explicit_blocks(self._schema, counts)
+        return sum(counts[key] for key in modalities or counts)
+
     def count_step(self, counts: Counts, uncounted_labels: Collection[str] = ()) -> None:
         counts = validate_counts(self._schema, "example_count", counts)
         counts |= add_modality_counts(self._schema, counts)
@@ -235,12 +241,12 @@ class BatchCounter:
         counts = {key: stop * n // size - start * n // size for key, n in drawn_counts.items()}
         return counts if stop else None
 
-    def compute_row_count(self, counts: Mapping[str, int], labels: Collection[str]) -> int:
+    def compute_row_count(self, counts: Mapping[str, int], modality_total: int) -> int:
         """Return the rows that `counts` describe. Without a length, modalities may be disjoint."""
         row_count = self.compute_shares(counts).row_count
         if self._data_set_size >= row_count:
             return row_count
-        return max(row_count, sum(count for key, count in counts.items() if key not in labels))
+        return max(row_count, modality_total)
 
     def compute_shares(self, counts: Mapping[str, int]) -> RowShares:
         largest_count = max(counts.values(), default=0)
