@@ -17,6 +17,10 @@
 The elected replica of 0.4.0 exited at each start, in 3 of 3 runs: it applies a void to the group at the seal, so it read the second resend as that of a folded member.
 That had been predicted, and accepted without a run. Now every release derives the same members from the same batches.
 
+**What failed next.** Another independent test, by a model, had a block that only the first lost region's sites train. At level 4, the second void discarded its only sum, but its members stayed folded.
+`finalize` then raised in every attempt, and nothing committed until a rollback. Before, those errors had suspended the first region, whose void caused a resend; a void of a group without sums is no longer recorded.
+A block without any sum is now held as `sealed_update_lost`. Recording that void again also worked in one run, but depends on which region is suspended. The test is `test_block_without_any_sum_is_held_after_two_voids_of_feature_level_4`.
+
 **Open.** Below level 5, a second void still holds the blocks, as in 0.4.0. Only the old group's void is harmless now, if that group has no sums, because it is then not recorded.
 Voiding both groups together was rejected on paper: it discards a healthy group's sums, and a third group may have folded other members of the old one.
 

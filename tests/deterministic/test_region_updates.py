@@ -10,7 +10,7 @@ from blockfed.server.coordinator.records import BATCH_PREFIX, BatchRecord
 from blockfed.server.coordinator.rounds import reduction
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.transport.regions import RegionSelector
-from tests.deterministic.regions import create_region_config, run_with_regions
+from tests.deterministic.regions import SITE_REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_masked_rounds import get_hold_reasons
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import accept_all_sites, get_context, set_paused
@@ -304,3 +304,13 @@ def test_site_is_told_before_its_upload_that_no_region_can_add_its_sum(monkeypat
 
     policies = {"site-2": ("eu",), "site-6": ("asia",)}
     run_scenario(scenario, allowed_regions=policies)
+
+
+def test_block_without_any_sum_is_held_after_two_voids_of_feature_level_4(monkeypatch):
+    limit_feature_level(monkeypatch, 4)
+    monkeypatch.setattr("tests.deterministic.regions.SITE_REGIONS", ("asia",) * len(SITE_REGIONS))
+
+    _, hold_reasons, failures = run_two_sealed_voids("us")
+
+    assert not failures
+    assert set(hold_reasons.values()) == {"sealed_update_lost"}

@@ -146,6 +146,10 @@ class MaskedAggregation(Aggregation):
         ):
             blocks = (block for site in sites for block in members[site].example_counts)
             snapshot = snapshot.hold_blocks(blocks, reason)
+        # Below feature level 5, a second void can discard the sums of members that stay folded.
+        summed_blocks = {block for ids in snapshot.round.last_batch_ids.values() for block in ids}
+        lost_blocks = snapshot.buffer_weights.keys() - summed_blocks
+        snapshot = snapshot.hold_blocks(lost_blocks, HoldReason.SEALED_UPDATE_LOST)
         if not snapshot.buffer_weights:
             return snapshot
         context.set_activity("the mask service to seal the round")
