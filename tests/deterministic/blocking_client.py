@@ -83,14 +83,20 @@ class ClientSimulation:
 
     @contextlib.contextmanager
     def open_client(self):
-        simulation, loop = self, self.node.loop
+        simulation, loop, caller = self, self.node.loop, threading.current_thread()
 
         class Future(concurrent.futures.Future):
+            """Threads that earlier tests left also get this class, and must wait in real time."""
+
             def exception(self, timeout=None):
+                if threading.current_thread() is not caller:
+                    return super().exception(timeout)
                 simulation.wait_until(self.done, timeout)
                 return super().exception(0)
 
             def result(self, timeout=None):
+                if threading.current_thread() is not caller:
+                    return super().result(timeout)
                 if not self.done():
                     simulation.wait_until(self.done, timeout)
                 return super().result(0)

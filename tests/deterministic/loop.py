@@ -11,6 +11,7 @@ import random
 from heapq import heappop, heappush
 
 MAX_EVENT_COUNT = 2_000_000  # about 100 times a usual schedule
+MAX_CANCELLATION_COUNT = 10_000  # a failed test's teardown has no timeout
 
 
 class Scheduler:
@@ -61,10 +62,12 @@ class Scheduler:
         self.trace, self.failures = [], []
         for loop in self.loops:
             loop.is_dead = True
-        for loop in self.loops:
-            loop.unwind_tasks()
-        self.running_loop = None
-        asyncio._set_running_loop(None)
+        try:
+            for loop in self.loops:
+                loop.unwind_tasks()
+        finally:
+            self.running_loop = None
+            asyncio._set_running_loop(None)
 
 
 class _Task(asyncio.Task):
@@ -170,11 +173,14 @@ class ProcessLoop(asyncio.AbstractEventLoop):
 
     def unwind_tasks(self):
         self._activate()
-        while self._tasks:
+        for _ in range(MAX_CANCELLATION_COUNT):
+            if not self._tasks:
+                return
             for task in list(self._tasks):
                 task.cancel()
             while self._ready:
                 self._ready.pop(0).run()
+        raise AssertionError(f"tasks do not end, as after a lost wake-up: {list(self._tasks)}")
 
     def _enqueue(self, handle):
         if handle.callback is not None:
