@@ -49,7 +49,7 @@ Estimating the label for an unshuffled Lightning loader would pass a head of one
 
 | Symptom, with a minimum of 20 | Cause | Fix |
 |---|---|---|
-| A stream with `{"xray": 1200, "xray_encoder": 1200, "tb": 1200}` sent no update. This was a regression from the second fixes. | The block's name was summed as another modality. | Only modalities are summed, with those that a block's count implies. If there is none, the blocks are. |
+| A stream with `{"xray": 1200, "xray_encoder": 1200, "tb": 1200}` sent no update. This was a regression from the second fixes. | The block's name was summed as another modality. | The declared modalities are summed, and each named block that has an undeclared one. If there is none, the blocks are. A first version replaced blocks by their modalities: another independent test, by a model, showed that it sent a head of one example for two blocks of one modality, and nothing for one block of two. |
 | `tb_loss` of one example was sent if the head was counted by its block's name. Release 0.4.0 has it too. | Only a declared label could be partial. | For metrics, a label that is not in `example_counts` also has 0 unless a mapping counts it. |
 
 **Cost.** With a minimum above 1, such a metric is omitted even if the head's count is large. The block's count was not substituted, because one number also counts for a block name.

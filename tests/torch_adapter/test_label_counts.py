@@ -198,6 +198,24 @@ def test_each_modality_is_summed_once(counts, expected_total):
     assert counter.sum_modality_counts(counts) == expected_total
 
 
+@pytest.mark.parametrize(
+    "counts", [{"frontal": 600, "lateral": 600}, {"fusion": 1200}], ids=["disjoint", "paired"]
+)
+def test_named_block_of_undeclared_modalities_is_summed_once(counts):
+    config = """
+    name = "views"
+    blocks = [
+        { name = "frontal", tensors = ["frontal.*"], modalities = ["xray"] },
+        { name = "lateral", tensors = ["lateral.*"], modalities = ["xray"] },
+        { name = "fusion", tensors = ["fusion.*"], modalities = ["xray", "ecg"] },
+    ]
+    """
+    state = {f"{name}.weight": torch.ones(2, 2) for name in ("frontal", "lateral", "fusion")}
+    counter = ExampleCounter(SimpleNamespace(schema=make_version(state, config)[0]))
+
+    assert counter.sum_modality_counts(counts) == 1200
+
+
 class RowStream(IterableDataset):
     def __iter__(self):
         return iter(range(1200))

@@ -93,10 +93,12 @@ class ExampleCounter:
         return {x for x in labels if example_counts[x] < max(example_counts.values())}
 
     def sum_modality_counts(self, example_counts: Mapping[str, int]) -> int:
-        """Include the modalities that a block's count implies. Without any, sum the blocks."""
-        counts = add_modality_counts(self._schema, example_counts)
-        modalities = counts.keys() - list_explicit_blocks(self._schema, counts)
-        return sum(counts[key] for key in modalities or counts)
+        """Add each named block that has an undeclared modality. Without any, sum the blocks."""
+        counts = {key: n for key, n in example_counts.items() if key not in self.labels}
+        names = list_explicit_blocks(self._schema, counts)
+        keys = counts.keys() - names
+        keys |= {b.name for b in self._schema.blocks if b.name in names and {*b.modalities} - keys}
+        return sum(counts[key] for key in keys or counts)
 
     def count_step(self, counts: Counts, uncounted_labels: Collection[str] = ()) -> None:
         counts = validate_counts(self._schema, "example_count", counts)
