@@ -62,10 +62,10 @@ class ClientSimulation:
     @contextlib.contextmanager
     def stall_disk(self, seconds, *, blocks_loop, delays_jobs=True):
         """Delay the jobs of the client's threads, and each file that the caller accesses."""
-        ends_at = self.scheduler.now + seconds
+        ends_at, caller = self.scheduler.now + seconds, threading.current_thread()
 
         def open_file(function, *arguments, **options):
-            if self._is_caller_running:
+            if self._is_caller_running and threading.current_thread() is caller:
                 self.wait_until(lambda: False, max(0, ends_at - self.scheduler.now))
             return function(*arguments, **options)
 
