@@ -190,6 +190,27 @@ def test_steps_of_a_shard_are_recognized_with_another_number_of_ranks(tmp_path, 
     assert PrivateHistory(tmp_path).has_step([weight.requires_grad_()]) == is_newer
 
 
+COLLISION_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+
+
+@pytest.mark.parametrize("is_initial", [True, pytest.param(False, marks=COLLISION_ISSUE)])
+def test_new_module_with_the_checksum_of_an_unsaved_step_loads_the_file(enroll_site, is_initial):
+    """A permutation of a tensor has the same checksum."""
+    site_directory, model = enroll_site(), MultimodalModel()
+    new_model = copy.deepcopy(model) if is_initial else MultimodalModel()
+    tensors = dict(model.heads["local"].named_parameters("heads.local"))
+    (store := PrivateStore(site_directory)).restore_tensors(tensors)
+    model.heads["local"].weight.data += 1
+    store.save_tensors(tensors)
+    head = new_model.heads["local"]
+    PrivateHistory(site_directory).record_step([head.bias, head.weight.flip(-1)])
+
+    for _ in join_federation(new_model, site_directory, timeout=TIMEOUT):
+        break
+
+    assert torch.equal(new_model.heads["local"].weight, model.heads["local"].weight)
+
+
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
 def test_round_attaches_nothing_to_the_module(enroll_site):
     model, inputs, content = MultimodalModel().eval(), torch.randn(3, 8), io.BytesIO()

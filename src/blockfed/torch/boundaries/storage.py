@@ -76,24 +76,27 @@ class PrivateStore:
 
     def restore_tensors(
         self, tensors: Tensors, are_newer: bool = False, trained: Mapping[str, bool] | None = None
-    ) -> None:
+    ) -> bool:
         """Copy the saved values into `tensors`. A tensor that was never saved keeps its value.
 
         If `tensors` are newer than the file, they stay, and the next save writes them. `trained` is
         from `find_trained_tensors`: it raises instead of replacing one that a step wrote last, and
-        keeps the others in a conflict file.
+        keeps the others in a conflict file. Returns whether `tensors` have stayed as newer ones.
         """
         with self._lock_file():
             saved, metadata = self._read_tensors(), self._read_metadata()
             is_initial = self._record_initial_values(_select_parameters(tensors), saved, metadata)
-            if are_newer:
+            # Checksums can collide, so the first job's initial values never displace training.
+            is_reset = are_newer and is_initial and _has_changed_parameter(tensors, saved)
+            if are_newer and not is_reset:
                 self._baseline = saved
-                return
+                return True
             is_converted = _find_mode(tensors) not in (None, metadata.get(MODE_KEY))
             is_converted &= MODE_KEY in metadata
             with self._enter_mode(tensors, metadata[MODE_KEY]) if is_converted else nullcontext():
                 self._preserve_checkpoint(tensors, saved, trained or {}, is_initial, is_converted)
                 self._load_tensors(saved, tensors)
+            return False
 
     def save_tensors(self, tensors: Tensors, is_submitted: bool = True) -> None:
         """Save what this process changed, or else load what another process has saved.
@@ -318,6 +321,10 @@ def _list_changes(tensors: Tensors, references: Tensors) -> set[str]:
         for name, tensor in tensors.items()
         if name not in references or not _is_equal(tensor, references[name].to(tensor))
     }
+
+
+def _has_changed_parameter(tensors: Tensors, saved: Tensors) -> bool:
+    return bool(_list_changes(_select_parameters(tensors), saved) & saved.keys())
 
 
 def _has_trained(tensors: Tensors, changed_names: set[str]) -> bool:

@@ -401,16 +401,16 @@ class SiteSession:
         tensors, history = self.binding.private_tensors, self._private_history
         history.claim_parameters(tensors.values())
         are_newer = history.has_step(tensors.values())
+        # With differential privacy, steps outside the loop lack the noise.
+        trained = {} if self.privacy else outside_steps.find_trained_tensors(tensors)
+        trained = dict.fromkeys(history.list_reused_names(tensors), False) | trained
+        are_newer = self._private_store.restore_tensors(tensors, are_newer, trained)
         if tensors and history.has_unsaved_steps():
             logger.warning(
                 "%s lacks the last steps of a job that was killed or still runs; %s",
                 self._private_store.path,
                 "the module's newer values are kept" if are_newer else "so does the module",
             )
-        # With differential privacy, steps outside the loop lack the noise.
-        trained = {} if self.privacy else outside_steps.find_trained_tensors(tensors)
-        trained = dict.fromkeys(history.list_reused_names(tensors), False) | trained
-        self._private_store.restore_tensors(tensors, are_newer, trained)
         if not are_newer:
             history.record_save(tensors.values())
 
