@@ -9,7 +9,8 @@ A bfloat16 tensor leaves only 16 bits of that sum, so by reasoning a random coll
 
 **Fix.** A module with the first job's initial values never displaces saved training, whatever `private.steps` says. A true checkpoint whose checksum equals the initial one now loses its unsaved steps instead.
 
-**Open.** A new random initialization can still collide. A 64-bit sum would make that far rarer, but changes the stored fingerprints and the cost of every step; it was not tried.
+**Open.** A new random initialization can still collide, and so can an older checkpoint: an independent test, by a model, lost 516 steps that way. It computed the README's chances from 20,000 initializations of each size.
+Only the first has an expected failure. A 64-bit sum would make that far rarer, but changes the stored fingerprints and the cost of every step; it was not tried.
 
 **Cost.** One comparison with the saved tensors, only after such a match.
 

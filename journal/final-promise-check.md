@@ -41,3 +41,13 @@ The machine was shared and loaded. With regions, the one relay process was satur
 | Seed | Regions | Faults | Versions | Counted updates | Fetches | Refusals | Crashes mid-upload | Loop steps | Violations | Seeded ones found |
 |---|---|---|---|---|---|---|---|---|---|---|
 | 1 | 3 | 4 | 20 | 2,071 | 2,284 | 83 | 17 | 1,382 | 0 | 16 |
+
+## Release 0.4.1
+
+With `--regions`, after [a fix of the observer](bug-observer-in-a-cut-region.md). Each run found all 16 seeded violations. A region's cut ended at the first new version; one of 90 s loses its exited sites' updates.
+
+| Seed | Commit | Counted updates | Violations |
+|---|---|---|---|
+| 7303 | c69fa88d | 5,503 | 0 |
+| 7404 | 9ebe5308 | 5,356 | 0 |
+| 7505 | b778f581 | 4,670 | 0 |

@@ -205,3 +205,17 @@ def test_rounding_at_load_is_not_part_of_the_delta():
 
     delta = TrainedArrays(binding, ["all"], base)["weight"] - base["weight"]
     np.testing.assert_allclose(delta, [[0, 0.5]], atol=1e-6)
+
+
+def test_order_of_private_tensors_is_the_same_in_every_process():
+    """A step's fingerprint depends on it, and the order of a set depends on the hash seed."""
+    model = nn.ModuleDict({name: nn.Linear(1, 1, bias=False) for name in "abcdefghijklm"})
+    config = 'name = "order"\n' + "".join(
+        f'[[blocks]]\nname = "{x}"\ntensors = ["{x}.*"]\nprivate = {str(x != "m").lower()}\n'
+        for x in model
+    )
+    schema, _ = make_version(model.state_dict(), config)
+
+    names = list(ModelBinding(model, schema, ()).private_tensors)
+
+    assert names == [f"{name}.weight" for name in "abcdefghijkl"]

@@ -106,7 +106,8 @@ class ModelBinding:
         private_blocks = {block.name for block in schema.blocks if block.private}
         self.shared_blocks = self.block_tensors.keys() - private_blocks - self.absent_blocks
         self.shared_tensors = self.get_tensors(self.shared_blocks)
-        self.private_tensors = self.get_tensors(self.block_tensors.keys() & private_blocks)
+        # Sorted, because other processes compare fingerprints of these tensors.
+        self.private_tensors = self.get_tensors(sorted(self.block_tensors.keys() & private_blocks))
         self._validate_tensors(state.keys() - model_names.values() - alias_names)
 
     @property
