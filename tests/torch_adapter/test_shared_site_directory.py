@@ -190,6 +190,15 @@ def test_steps_of_a_shard_are_recognized_with_another_number_of_ranks(tmp_path, 
     assert PrivateHistory(tmp_path).has_step([weight.requires_grad_()]) == is_newer
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.parametrize("indexes", [(0, 1, 2), (1, 0)], ids=["added block", "order of 0.4.0"])
+def test_unsaved_step_is_recognized_in_another_list_of_tensors(tmp_path, indexes):
+    weights = [torch.randn(4, 4, requires_grad=True) for _ in range(3)]
+    PrivateHistory(tmp_path).record_step(weights[:2])
+
+    assert PrivateHistory(tmp_path).has_step([weights[index] for index in indexes])
+
+
 COLLISION_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
 
 
