@@ -35,3 +35,13 @@ asks for level 3 before a rolling upgrade.
 - The schema's upload encoding is always permitted, because an outbox of 0.2.0 holds no other.
 
 The change deleted 352 lines of source and added 159. The stored directories of all four releases open, and reach level 4.
+
+## Again for 0.5.0
+
+The minimum is now protocol version 5, of release 0.4.1, and a term raises a lower stored level to 5. The checks for levels 4 and 5 were bare numbers,
+so finding them took four different searches. A new check names a member of `Feature`.
+
+- The marker that stops a release before 0.4.1 from deleting packs no longer waits for the level: every release that may still run on the directory accepts it.
+- The frozen base still stores small chunks as single files, so the chunk writer keeps that path. I first deleted it as a writer for level 3.
+- `accepts_polls` and `encrypt_files` are constant, but 0.4.1 acts on them. A site still writes the data check's `statistics.json`, which 0.4.1 imports.
+- The test of second maskings ran current sites on servers of 0.3.1. Now that release writes everything, stops, and the current one opens it.

@@ -25,10 +25,8 @@ class Federation:
         self.selector = RegionSelector(self, self.list_regions)
         self.offer_regions(self.round_trips)
 
-    def offer_regions(self, names, feature_level=4):
-        self.selector.record_reply(
-            VersionOffer(digest="0" * 64, region_names=list(names), feature_level=feature_level)
-        )
+    def offer_regions(self, names):
+        self.selector.record_reply(VersionOffer(digest="0" * 64, region_names=list(names)))
 
     def list_addresses(self, name):
         indexes = () if name in self.lost_regions else range(2)
@@ -95,14 +93,6 @@ def test_allowed_regions_restrict_only_uploads(federation):
         preferred=("us", "asia"), allowed=("asia", "us")
     )
     assert federation.build_choice(is_upload=False) == RegionChoice(preferred=("us", "asia", "eu"))
-
-
-def test_older_servers_get_no_choice_and_have_no_allowed_region(federation):
-    federation.offer_regions((), feature_level=3)
-    federation.selector.get_allowed_names = lambda: ("eu",)
-
-    assert federation.build_choice() is None
-    assert not asyncio.run(federation.selector.has_any_region(["eu"]))
 
 
 def test_later_ranking_corrects_one_under_load_and_ignores_later_load(federation):

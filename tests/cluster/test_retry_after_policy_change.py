@@ -90,17 +90,6 @@ def test_retry_of_an_update_that_release_040_encoded(federation, is_committed):
         client.submit_update(base, add_noise(base, 1), COUNTS, timeout=TIMEOUT)
 
 
-@pytest.mark.xfail(strict=True, raises=UpdateRefusedError, reason="README.md#known-issues")
-def test_retry_below_the_feature_level_of_the_lookup(federation, monkeypatch):
-    monkeypatch.setattr("blockfed.site.submission.delivery.FIND_UPDATE_FEATURE_LEVEL", 99)
-    (client,) = federation.add_clients(1)
-    first = submit_noise(client, base := client.fetch_version(timeout=TIMEOUT))
-    federation.close_round()
-    set_policy_value(client.directory, "round_counts_to", 10)
-
-    assert submit_noise(client, base).wait(TIMEOUT) == first.wait(TIMEOUT)
-
-
 def test_retry_that_the_first_update_overtakes_has_its_outcome(federation, monkeypatch):
     (client,) = federation.add_clients(1)
     base = client.fetch_version(timeout=TIMEOUT)

@@ -7,8 +7,9 @@ from pathlib import Path
 
 import pytest
 
-PREVIOUS_RELEASE = "0.3.1"
-COMMIT = "f8bb5e4"
+PREVIOUS_RELEASE = "0.4.1"
+COMMIT = "3615de7d"
+COMMIT_031 = "f8bb5e4"  # a refused release, whose stored data must still open
 
 
 def write_previous_release(directory, commit=COMMIT):

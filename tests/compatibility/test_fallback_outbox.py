@@ -1,6 +1,8 @@
 """The second maskings that sites of release 0.3.1 stored after a change of the weight capacity."""
 
 import asyncio
+import json
+import os
 import shutil
 import subprocess
 import sys
@@ -11,14 +13,12 @@ from unittest import mock
 import numpy as np
 import pytest
 
-from blockfed import Client
-from blockfed.operator.masks import MaskAdministrator
+from blockfed import Client, Operator
 from blockfed.protocol.errors import UpdateRefusedError
-from blockfed.protocol.mask_administration import MaskSite
+from blockfed.server.cluster.process import NodeProcess
 from blockfed.site.submission.delivery import UpdateDelivery
 from blockfed.site.submission.outbox import Outbox
-from blockfed.testing import LocalCluster
-from tests.compatibility.previous_release import write_previous_release
+from tests.compatibility.previous_release import COMMIT_031, write_previous_release
 from tests.compatibility.programs import TIMEOUT
 from tests.support import wait_until, write_init_inputs
 
@@ -29,24 +29,47 @@ cluster = { chunk_bytes = 4096, batch_delay_seconds = 0.02 }
 blocks = [{ name = "shared", tensors = ["*"] }]
 secure_aggregation = { enabled = true }
 """
-OLD_SITE = """
-import contextlib, sys
+OLD_FEDERATION = """
+import contextlib, json, pathlib, sys
 from unittest import mock
-from blockfed import Client
+from blockfed import Client, Operator
+from blockfed.server.cluster.process import NodeProcess
+from blockfed.operator.masks import MaskAdministrator
+from blockfed.protocol.mask_administration import MaskSite
 from blockfed.site.upload import UpdateSender
+from blockfed.testing import LocalCluster
 
-UpdateSender.wait_until_accepted = mock.Mock(side_effect=OSError("no link"))
-for directory, delta in zip(sys.argv[1::2], sys.argv[2::2]):
-    client = Client(directory)
-    base = client.fetch_version()
-    with contextlib.suppress(OSError):
-        trained = {"weight": base.tensors["weight"] + float(delta)}
-        client.submit_update(base, trained, {"shared": 100})
-    client.close(persist=False)
+config_path, model_path, root, deltas = *map(pathlib.Path, sys.argv[1:4]), json.loads(sys.argv[4])
+with LocalCluster(config_path, model_path, root, 1, 1, partitionable=False) as cluster:
+    clients = {name: Client(cluster.enroll_site(name)) for name in deltas}
+
+    def submit_delta(name):
+        base = (client := clients.pop(name)).fetch_version()
+        with contextlib.suppress(OSError):
+            trained = {"weight": base.tensors["weight"] + deltas[name]}
+            client.submit_update(base, trained, {"shared": 100})
+        client.close(persist=False)
+
+    submit_delta("first")
+    submit_delta("second")
+    with MaskAdministrator(cluster.mask_service_directory) as administrator:
+        administrator.add_sites([MaskSite(name="large", signing_key="0" * 64, weight_limit=8192)])
+    with mock.patch.object(UpdateSender, "wait_until_accepted", side_effect=OSError("no link")):
+        for name in list(clients):
+            submit_delta(name)
+    assert len(list(root.glob("sites/*/fallback-outbox/*.json"))) == len(deltas) - 2
+    Client(root / "sites" / "in-time").close()
+    while cluster.operator.get_status().update_counts.get("accepted") != 3:
+        pass
+    cluster.close_round()
+    for node in (*cluster.nodes, *cluster.mask_nodes):
+        node.kill()
+    print("stopped", flush=True)
+    sys.stdin.read()  # the cluster reserves the nodes' ports
 """
 OLD_NAMES = ("in-time", "shared-directory", "retried", "promoted", "lost")
-NEW_NAMES = ("first", "second", "waiting")
-DELTAS = {name: 0.25 + 2.0**-n for n, name in enumerate(NEW_NAMES + OLD_NAMES, start=2)}
+COUNTED_NAMES = ("first", "second")
+DELTAS = {name: 0.25 + 2.0**-n for n, name in enumerate(COUNTED_NAMES + OLD_NAMES, start=2)}
 
 
 def build_update(base, name):
@@ -84,46 +107,30 @@ def retry_during_promotion(stack, directory, base_id):
         return submission, client.submit_update(*update, timeout=TIMEOUT)
 
 
-def test_each_update_counts_once_across_the_upgrade(tmp_path, tmp_path_factory, monkeypatch):
-    monkeypatch.setenv("PYTHONPATH", str(write_previous_release(tmp_path_factory.mktemp("source"))))
+def test_each_update_counts_once_across_the_upgrade(tmp_path, tmp_path_factory):
+    source = write_previous_release(tmp_path_factory.mktemp("source"), COMMIT_031)
     inputs = write_init_inputs(tmp_path, CONFIG, {"weight": np.zeros(5000, np.float32)})
-    with LocalCluster(*inputs, tmp_path, 1, 1) as cluster, ExitStack() as stack:
-        operator, directories = cluster.operator, {n: cluster.enroll_site(n) for n in DELTAS}
-        clients = {n: stack.enter_context(Client(directories[n])) for n in NEW_NAMES}
-        bases = {name: client.fetch_version(timeout=TIMEOUT) for name, client in clients.items()}
-
-        def list_releases():
-            return [r and r.release for r in operator.get_status(TIMEOUT).replicas.values()]
-
-        def commit_values():
-            number = cluster.close_round(TIMEOUT)
-            return clients["first"].fetch_version(number, timeout=TIMEOUT).tensors["weight"].copy()
-
-        # Current sites, on servers of 0.3.1.
-        assert list_releases() == ["0.3.1"]
-        for name in ("first", "second"):
-            clients[name].submit_update(*build_update(bases[name], name), timeout=TIMEOUT)
-        with MaskAdministrator(cluster.mask_service_directory) as administrator:
-            site = MaskSite(name="large", signing_key="0" * 64, weight_limit=8192)
-            administrator.add_sites([site], TIMEOUT)
-        waiting = clients["waiting"].start_update(*build_update(bases["waiting"], "waiting"))
-        arguments = [str(item) for name in OLD_NAMES for item in (directories[name], DELTAS[name])]
-        command = [sys.executable, "-P", "-c", OLD_SITE, *arguments]
-        subprocess.run(command, timeout=TIMEOUT, check=True)
-        assert len(list(tmp_path.glob("sites/*/fallback-outbox/*.json"))) == len(OLD_NAMES)
-        Client(directories["in-time"]).close(timeout=TIMEOUT)
-        wait_until(lambda: operator.get_status(TIMEOUT).update_counts.get("accepted") == 3, TIMEOUT)
-        first_values = commit_values()
+    directory, directories = tmp_path / "federation", {n: tmp_path / "sites" / n for n in DELTAS}
+    with ExitStack() as stack:
+        old_federation = subprocess.Popen(
+            [sys.executable, "-P", "-c", OLD_FEDERATION, *inputs, tmp_path, json.dumps(DELTAS)],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            env=os.environ | {"PYTHONPATH": str(source)},
+        )
+        assert stack.enter_context(old_federation).stdout.readline() == b"stopped\n"
+        for path in [*directory.glob("nodes/*"), *directory.glob("mask-service/nodes/*")]:
+            role = path.name.partition("-")[0]
+            command = ["masks", "node"] if role == "mask" else [role]
+            stack.callback((node := NodeProcess([*command, str(path)], path / "log.txt")).kill)
+            node.start()
+        operator = stack.enter_context(Operator(directory))
+        reader = stack.enter_context(Client(directories["first"]))
+        stack.enter_context(Client(directories["second"]))  # it removes its committed update
+        base_id = reader.fetch_version(0, timeout=TIMEOUT).id
+        first_values = reader.fetch_version(1, timeout=TIMEOUT).tensors["weight"].copy()
         expected = np.mean([DELTAS[name] for name in ("first", "second", "in-time")])
         np.testing.assert_allclose(first_values, expected, rtol=1e-6)
-
-        monkeypatch.undo()
-        for node in cluster.nodes:
-            node.kill()
-        for node in cluster.nodes:
-            node.start()
-        cluster.wait_until_ready()
-        assert list_releases() != ["0.3.1"]
 
         _, submission, may_send = open_stopped_client(stack, directories["in-time"])
         may_send.set()
@@ -140,20 +147,22 @@ def test_each_update_counts_once_across_the_upgrade(tmp_path, tmp_path_factory, 
         may_send.set()
         with pytest.raises(UpdateRefusedError, match="weight_capacity"):
             submission.wait(TIMEOUT)
-        base_id = bases["first"].id
         client.submit_update(*build_update(client.reopen_version(base_id), "lost"), timeout=TIMEOUT)
 
         resumed, retry = retry_during_promotion(stack, directories["retried"], base_id)
         _, stopped, may_send = open_stopped_client(stack, directories["shared-directory"])
         stack.enter_context(Client(directories["shared-directory"]))
-        wait_until(lambda: operator.get_status(TIMEOUT).update_counts.get("accepted") == 5, TIMEOUT)
+        wait_until(lambda: operator.get_status(TIMEOUT).update_counts.get("accepted") == 4, TIMEOUT)
 
-        weights = dict.fromkeys(("waiting", *OLD_NAMES[1:]), 1) | {"lost": 2**-0.5}  # staleness 1
+        weights = dict.fromkeys(OLD_NAMES[1:], 1) | {"lost": 2**-0.5}  # staleness 1
         expected = np.average([DELTAS[name] for name in weights], weights=list(weights.values()))
-        np.testing.assert_allclose(commit_values() - first_values, expected, rtol=1e-6)
+        values = reader.fetch_version(operator.close_round(TIMEOUT), timeout=TIMEOUT).tensors[
+            "weight"
+        ]
+        np.testing.assert_allclose(values - first_values, expected, rtol=1e-6)
         wait_until(lambda: not list(tmp_path.glob("sites/*/*outbox/*.[jc]*")), TIMEOUT)
         may_send.set()
         counted_ids = {u.update_id for u in operator.get_record(2, TIMEOUT).ledger.updates}
-        for submission in (waiting, resumed, retry, stopped):
+        for submission in (resumed, retry, stopped):
             assert submission.wait(TIMEOUT).version_number == 2
             assert submission.update_id in counted_ids

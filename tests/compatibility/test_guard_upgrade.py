@@ -47,7 +47,7 @@ def test_leaders_of_both_releases_read_a_hold_a_refusal_and_a_void(tmp_path, mon
         operator = stack.enter_context(Operator(tmp_path / "federation"))
         for site in (faulty_site, *other_sites):
             programs.submit_delta(site, 1 if site == faulty_site else 1e-3)
-        assert commit_round().blocks["shared"].hold_reason == "too_few_contributors"
+        assert commit_round().blocks["shared"].hold_reason == "outlier"
         logs = "".join(node.log_path.read_text() for node in nodes["replica"])
         assert "the guard holds block shared because of" in logs
 

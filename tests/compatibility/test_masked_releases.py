@@ -10,9 +10,9 @@ import pytest
 from blockfed import Client
 from blockfed.testing import LocalCluster
 from tests.compatibility import programs
-from tests.compatibility.previous_release import COMMIT, write_previous_release
+from tests.compatibility.previous_release import write_previous_release
 from tests.compatibility.programs import TIMEOUT
-from tests.support import wait_until, write_init_inputs
+from tests.support import write_init_inputs
 
 CONFIG = """
 name = "masked"
@@ -21,7 +21,6 @@ cluster = { chunk_bytes = 4096, batch_delay_seconds = 0.1 }
 blocks = [{ name = "shared", tensors = ["*"] }]
 secure_aggregation = { enabled = true }
 """
-COMMIT_040 = "a4588c81"
 UNIT = 2**-14 / 100  # of a delta with 100 examples, at a weight capacity of 2^16
 
 
@@ -39,12 +38,6 @@ def test_sums_of_both_releases_survive_a_void(tmp_path, tmp_path_factory, monkey
                 node.stop()
             for node in cluster.mask_nodes:
                 node.start()
-
-        def count_release_alerts():
-            alerts = cluster.operator.get_status(TIMEOUT).alerts
-            return sum("of the mask service has release" in alert for alert in alerts)
-
-        wait_until(lambda: count_release_alerts() == len(cluster.mask_nodes), TIMEOUT)
 
         def commit_step(delta):
             """Only the workers' persisted copies can restore the updates."""
@@ -77,11 +70,9 @@ def submit_large_delta(directory):
         client.submit_update(base, trained, {"shared": 4000}, timeout=TIMEOUT)
 
 
-@pytest.mark.parametrize(
-    ("commit", "old_units"), [(COMMIT, 0.4), (COMMIT_040, 0)], ids=["0.3.1", "0.4.0"]
-)
-def test_older_member_adds_no_noise_to_small_values(tmp_path, tmp_path_factory, commit, old_units):
-    source = str(write_previous_release(tmp_path_factory.mktemp("source"), commit))
+@pytest.mark.parametrize("old_units", [0.4, 0])
+def test_older_member_adds_no_noise_to_small_values(tmp_path, tmp_path_factory, old_units):
+    source = str(write_previous_release(tmp_path_factory.mktemp("source")))
     config = CONFIG.replace("chunk_bytes = 4096, ", "")
     inputs = write_init_inputs(tmp_path, config, {"weight": np.zeros(300_000, np.float32)})
     with LocalCluster(*inputs, tmp_path, 1, 2) as cluster:

@@ -13,8 +13,9 @@ from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.mask_administration import MaskSite
 from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.server.cluster.process import NodeProcess
+from blockfed.server.coordinator.rules.weight_capacity import MAX_RESERVED_CAPACITY
 from tests.compatibility import programs
-from tests.compatibility.previous_release import write_previous_release
+from tests.compatibility.previous_release import PREVIOUS_RELEASE, write_previous_release
 from tests.compatibility.programs import TIMEOUT
 from tests.compatibility.test_previous_release import Program
 from tests.masks.harness import write_inputs
@@ -42,7 +43,10 @@ def test_upgrade_keeps_the_capacity_and_every_accepted_update(tmp_path, monkeypa
         """With `start_update`, which does not mask a refused update again."""
         command = [sys.executable, "-P", "-c", SUBMIT_INCREMENT, *site_directories]
         environment = os.environ | {"PYTHONPATH": source}
-        assert subprocess.check_output(command, env=environment, timeout=TIMEOUT) == b"0.3.1\n"
+        assert (
+            subprocess.check_output(command, env=environment, timeout=TIMEOUT)
+            == f"{PREVIOUS_RELEASE}\n".encode()
+        )
 
     def close_round():
         number = operator.close_round(TIMEOUT)
@@ -99,6 +103,6 @@ def test_upgrade_keeps_the_capacity_and_every_accepted_update(tmp_path, monkeypa
         administrator.add_sites([site.replace(weight_limit=50) for site in roster], TIMEOUT)
         close_round()
 
-        assert operator.get_status(TIMEOUT).weight_capacity == 16 * 4096
+        assert operator.get_status(TIMEOUT).weight_capacity == MAX_RESERVED_CAPACITY
     for node in nodes.values():
         assert "Traceback" not in node.log_path.read_text()

@@ -1,28 +1,21 @@
 """The previous release's own sites and servers, together with those of this one."""
 
 import os
-import ssl
 import subprocess
 import sys
 from contextlib import ExitStack
 from itertools import pairwise
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from blockfed import Operator
-from blockfed.errors import ConfigurationError
-from blockfed.model.operator_access import OperatorAccess, OperatorRole
-from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.testing import LocalCluster
 from tests.compatibility import programs
 from tests.compatibility.previous_release import PREVIOUS_RELEASE, write_previous_release
 from tests.compatibility.programs import TIMEOUT
-from tests.operations.test_access import get_status_code
 from tests.support import run_blockfed, wait_until, write_init_inputs
 
 CONFIG = """
@@ -127,24 +120,8 @@ def test_every_round_of_a_rolling_upgrade_counts_sites_of_both_releases(
     exported = export_version(pinned_number, env=os.environ | {"PYTHONPATH": previous_source})
     # An old leader commands a new worker, and then a new leader commands an old one.
     status = operator.get_status(TIMEOUT)
-    addresses = [*operator.connection.replicas, *(worker.address for worker in status.workers)]
-    servers = {
-        a.node: SimpleNamespace(name=a.node, address=a, directory=directory) for a in addresses
-    }
-    viewer = Peer(Role.OPERATOR, "viewer", "id", access=OperatorAccess(role=OperatorRole.VIEWER))
-    operator.load_authority().issue_credentials(viewer, tmp_path / "viewer")
     for name in ["worker-0", *sorted(status.replicas, key=status.leader.__eq__), "worker-1"]:
         assert operator.get_status(TIMEOUT).feature_level == MIN_PROTOCOL_VERSION
-        with pytest.raises(RequestError, match=r"needs feature level 4|encodings\.download"):
-            operator.change_settings({"encodings.download": "ternary"}, TIMEOUT)
-        for key in ("hyperparameters.rate", "stopping.max_rounds"):
-            with pytest.raises(RequestError, match=r"needs feature level 4|cannot be changed"):
-                operator.change_settings({key: 1}, TIMEOUT)
-        with pytest.raises(ConfigurationError, match="needs feature level 4"):
-            operator.add_operator("viewer", tmp_path / "refused", timeout=TIMEOUT)
-        assert get_status_code(servers[name], directory, "/v1/usage") == 200
-        with pytest.raises((ConnectionError, ssl.SSLError)):  # the old node serves no viewer
-            get_status_code(servers[name], tmp_path / "viewer", "/v1/usage")
         nodes[name].stop()
         nodes[name].start()
         expected_releases[name] = RELEASE

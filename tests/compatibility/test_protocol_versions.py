@@ -60,7 +60,7 @@ def test_later_caller_is_accepted_and_keeps_its_rate_limit():
     assert {peer} == {SITE}
 
 
-@pytest.mark.parametrize(("version", "release"), [(1, "0.2.0"), (2, "0.3.0")])
+@pytest.mark.parametrize(("version", "release"), [(1, "0.2.0"), (2, "0.3.0"), (4, "0.4.0")])
 def test_caller_before_the_previous_release_is_refused(version, release):
     with pytest.raises(
         RequestError, match=f"{release} .* upgrade it to blockfed {RELEASE}"

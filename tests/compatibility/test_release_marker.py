@@ -4,14 +4,14 @@ import os
 import subprocess
 import sys
 
-from tests.compatibility.previous_release import write_previous_release
+from tests.compatibility.previous_release import COMMIT_031, write_previous_release
 from tests.control.harness import TIMEOUT_SECONDS, create_cluster
 from tests.support import wait_until
 
 
 def test_older_replica_exits_without_a_quorum(tmp_path):
     """Without a quorum it never reads the feature level. Every release opens its records alike."""
-    environment = os.environ | {"PYTHONPATH": str(write_previous_release(tmp_path))}
+    environment = os.environ | {"PYTHONPATH": str(write_previous_release(tmp_path, COMMIT_031))}
     (tmp_path / "cluster").mkdir()
     with create_cluster(tmp_path / "cluster") as cluster:
         replica = cluster.replicas[0]

@@ -25,7 +25,14 @@ TIMEOUT = 120
 
 @pytest.mark.parametrize(
     "fixture_name",
-    ["backup-0.1.0", "release-0.2.0", "release-0.3.0", "release-0.3.1", "release-0.4.0"],
+    [
+        "backup-0.1.0",
+        "release-0.2.0",
+        "release-0.3.0",
+        "release-0.3.1",
+        "release-0.4.0",
+        "release-0.4.1",
+    ],
 )
 def test_backup_restores_whole(tmp_path, fixture_name):
     """It has Nesterov steps of 1 and 2, an evaluation, a pin, a revocation and a setting."""

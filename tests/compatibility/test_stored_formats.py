@@ -54,7 +54,15 @@ def connect_stored_site(cluster, directory, name, credential_id):
 
 
 @pytest.mark.parametrize(
-    "fixture_name", ["format-1", "release-0.2.0", "release-0.3.0", "release-0.3.1", "release-0.4.0"]
+    "fixture_name",
+    [
+        "format-1",
+        "release-0.2.0",
+        "release-0.3.0",
+        "release-0.3.1",
+        "release-0.4.0",
+        "release-0.4.1",
+    ],
 )
 def test_stored_directories_open_whole(tmp_path, fixture_name):
     """From 0.2.0 on, version 3 is right only if the update on the workers' disks counts too."""

@@ -15,7 +15,7 @@ from tests.compatibility.test_stored_formats import (
 from tests.compatibility.write_site_fixture import TIMEOUT, report_features, train_round
 
 
-@pytest.fixture(scope="module", params=["site-0.4.0"])
+@pytest.fixture(scope="module", params=["site-0.4.0", "site-0.4.1"])
 def stored_site(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("stored-site")
     stored = extract_fixture(request.param, directory / "stored")

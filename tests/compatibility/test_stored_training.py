@@ -18,7 +18,9 @@ from tests.compatibility.write_training_fixture import TIMEOUT, train_privately,
 from tests.support import wait_until
 
 
-@pytest.mark.parametrize("fixture_name", ["training-0.3.0", "training-0.3.1", "training-0.4.0"])
+@pytest.mark.parametrize(
+    "fixture_name", ["training-0.3.0", "training-0.3.1", "training-0.4.0", "training-0.4.1"]
+)
 def test_stored_updates_progress_and_charges_count_once(tmp_path, fixture_name):
     stored = extract_fixture(fixture_name, tmp_path / "stored")
     expected = json.loads((stored / "expected.json").read_text())

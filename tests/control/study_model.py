@@ -41,7 +41,7 @@ VALUE_COUNT = 512
 class Study(contextlib.ExitStack):
     """Each public method is one step. Every new version is compared with the model.
 
-    With `old_source`, site "a" runs that release, and the frozen base is an ordinary constant.
+    With `old_source`, site "a" runs that release.
     """
 
     def __init__(self, directory, upload, download, replica_count=1, regions=(), old_source=None):
@@ -51,12 +51,11 @@ class Study(contextlib.ExitStack):
             is_masked=str(self.is_masked).lower(),
             upload="float32" if self.is_masked else upload,
             download=download,
-            constants=[] if old_source else ["trunk.base"],
+            constants=["trunk.base"],
         )
         self._old_source = old_source
-        self._base = FROZEN_BASE.astype(np.int16) if old_source else FROZEN_BASE
         tensors = {name: np.zeros(VALUE_COUNT, np.float32) for name in ("trunk", "rare")}
-        paths = write_init_inputs(directory, self._config, tensors | {"trunk.base": self._base})
+        paths = write_init_inputs(directory, self._config, tensors | {"trunk.base": FROZEN_BASE})
         cluster = LocalCluster(*paths, directory, replica_count, len(regions) or 1, regions=regions)
         self.cluster = self.enter_context(cluster)
         self.operator = self.cluster.operator
@@ -234,6 +233,6 @@ class Study(contextlib.ExitStack):
 
     def _assert_has_values(self, tensors, values):
         assert tensors.keys() == {*values, "trunk.base"}
-        np.testing.assert_array_equal(tensors["trunk.base"], self._base, strict=True)
+        np.testing.assert_array_equal(tensors["trunk.base"], FROZEN_BASE, strict=True)
         for name, value in values.items():  # a ternary step has a bfloat16 scale
             np.testing.assert_allclose(tensors[name], value, atol=0.005, err_msg=name)

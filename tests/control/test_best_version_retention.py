@@ -10,7 +10,6 @@ from blockfed.server.cluster.backup import write_backup
 from tests.control.harness import create_cluster
 from tests.control.test_best_version_lineage import commit_and_evaluate
 from tests.control.test_retention import run_rounds
-from tests.support import wait_until
 
 
 @pytest.fixture
@@ -143,7 +142,6 @@ def test_each_metric_is_compared_at_the_same_sites(cluster):
 def test_counts_by_metric_take_one_report(cluster, clients):
     counts = {f"finding{index}_auc": 100 + index for index in range(MAX_METRICS_PER_SITE)}
     version = cluster.operator.get_record(0).id
-    wait_until(lambda: cluster.operator.get_status().feature_level >= 5)
     for _ in range(2):  # the second call is a retry
         clients[0].report_evaluation(version, dict.fromkeys(counts, 0.5), counts, timeout=60)
         cluster.close_round()

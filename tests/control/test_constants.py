@@ -17,7 +17,7 @@ from blockfed.storage.model_file import ModelFile, write_safetensors
 from blockfed.storage.records import read_record
 from blockfed.testing import LocalCluster
 from blockfed.testing.faults.chunk_files import corrupt_chunk
-from tests.compatibility.previous_release import write_previous_release
+from tests.compatibility.previous_release import COMMIT_031, write_previous_release
 from tests.control.harness import run_command
 from tests.support import run_blockfed, wait_until, write_init_inputs
 
@@ -133,15 +133,14 @@ def test_file_exchange_is_whole_and_refuses_a_changed_constant(site, tmp_path):
     assert "model.constants" in result.stderr
 
 
-def test_previous_release_can_neither_fetch_nor_back_up(cluster, site, tmp_path):
-    environment = os.environ | {"PYTHONPATH": str(write_previous_release(tmp_path))}
+def test_release_without_a_frozen_base_can_neither_fetch_nor_back_up(cluster, site, tmp_path):
+    environment = os.environ | {"PYTHONPATH": str(write_previous_release(tmp_path, COMMIT_031))}
     for arguments in (
         ("fetch", site, "-o", tmp_path / "base"),
         ("backup", tmp_path / "backup", f"--directory={cluster.federation_directory}"),
     ):
         error = run_blockfed(*arguments, env=environment).stderr
 
-        assert "has a frozen base" in error or arguments[0] == "backup"
         assert "runs blockfed 0.3.1" in error
 
 

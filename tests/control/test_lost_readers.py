@@ -63,23 +63,18 @@ def test_only_registered_readers_get_chunks_after_a_restore(tmp_path):
         assert list_serving_nodes(lost_directories) == []
 
 
-@pytest.mark.parametrize(
-    ("lost_versions", "protocol_version", "is_sent"),
-    [(((1, 10),), 5, True), (((1, 10),), 4, False), ((), 5, False)],
-)
-def test_list_is_sent_only_after_a_loss_and_until_it_is_reported(
-    lost_versions, protocol_version, is_sent
-):
+@pytest.mark.parametrize(("lost_versions", "is_sent"), [(((1, 10),), True), ((), False)])
+def test_list_is_sent_only_after_a_loss_and_until_it_is_reported(lost_versions, is_sent):
     state = SimpleNamespace(lost_versions=lost_versions, operators={})
     registry = {"site": SimpleNamespace(credential_id="id")}
     state_store = SimpleNamespace(state=state, registry=registry, registry_revision=1)
     reader_list = ReaderList(state_store, lambda: SequenceId(1, 1))
 
-    list_id, credential_ids = reader_list.build_fields(protocol_version, None)
+    list_id, credential_ids = reader_list.build_fields(None)
 
     assert (list_id, credential_ids) == ((SequenceId(1, 1), ("id",)) if is_sent else (None, None))
     report = SimpleNamespace(reader_list_id=list_id)
-    assert reader_list.build_fields(protocol_version, report) == (list_id, None)
+    assert reader_list.build_fields(report) == (list_id, None)
 
 
 def assert_no_quorum(check):

@@ -11,7 +11,7 @@ from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.sites import Declaration, SequenceId
-from blockfed.server.coordinator.records import BatchRecord, ClusterState, PersistedUpdate
+from blockfed.server.coordinator.records import BatchRecord, PersistedUpdate
 from blockfed.server.coordinator.rules.acceptances import Acceptance
 from blockfed.server.coordinator.rules.lifecycle import Event, State, UpdateTable
 from blockfed.server.coordinator.rules.uploads import PendingUpload
@@ -40,9 +40,9 @@ class MemoryStore:
         return {key: value for key, value in sorted(self.values.items()) if key.startswith(prefix)}
 
 
-async def start_leader(store, feature_level, parent=PARENT):
+async def start_leader(store, parent=PARENT):
     state_store = create_state_store(store)
-    state_store.state = state_store.state.replace(feature_level=feature_level, latest=parent.id)
+    state_store.state = state_store.state.replace(latest=parent.id)
     state_store.sites = create_sites(SITES)
     state_store.evaluation_history.update_retention = mock.AsyncMock(side_effect=lambda s, *_: s)
     state_store._open_round(parent)
@@ -169,31 +169,48 @@ def test_order_of_one_sites_updates(update_id, base_number, is_withdrawn, expect
     assert (update and update.update_id) == expected_id
 
 
-@pytest.mark.parametrize(
-    ("feature_level", "expected_keys"),
-    [(3, {"acceptances/a", "state"}), (4, {"batches/00000000", "batches/00000001"})],
-)
-def test_void_leaves_one_record_in_the_format_of_the_feature_level(feature_level, expected_keys):
+def test_void_leaves_one_record():
     async def scenario(store):
-        state_store = await start_leader(store, feature_level)
+        state_store = await start_leader(store)
         await accept_update(state_store, "a", 1)
         await state_store.record_batch(VOID, {}, lambda: True)
 
     asyncio.run(scenario(store := MemoryStore()))
 
-    assert store.values.keys() == expected_keys
-    if feature_level == 3:
-        assert ClusterState.decode(store.values["state"]).voided_sites == ("a",)
+    assert store.values.keys() == {"batches/00000000", "batches/00000001"}
+
+
+def test_voided_updates_under_the_keys_of_older_releases_are_loaded_and_moved():
+    async def commit_version(state_store):
+        record = VersionRecord.build(state_store.round.parent.id, "0" * 64, {}, Ledger(), 0)
+        await state_store.commit_version(record, {})
+
+    async def scenario(store):
+        state_store = await start_leader(store)
+        await accept_update(state_store, "a", 1)
+        await accept_update(state_store, "b", 2)
+        await state_store.record_batch(VOID, {}, lambda: True)
+        await commit_version(state_store)
+        new_keys = sorted(await store.get_prefix("acceptances/"))
+        for key, old_key in zip(new_keys, ["acceptances/a", f"further-{new_keys[1]}"], strict=True):
+            store.values[old_key] = store.values.pop(key)
+
+        successor = await start_leader(store, state_store.round.parent)
+        assert sorted(a.update.site for a in successor.list_pending_acceptances()) == ["a", "b"]
+        await commit_version(successor)
+        assert sorted(key for key in store.values if "acceptances/" in key) == new_keys
+
+    asyncio.run(scenario(MemoryStore()))
 
 
 def test_site_that_is_enrolled_again_does_not_inherit_a_voided_update():
     async def scenario(store):
-        state_store = await start_leader(store, 4)
+        state_store = await start_leader(store)
         state_store.sites["a"] = state_store.sites["a"].replace(credential_id="revoked")
         await accept_update(state_store, "a", 1)
         await accept_update(state_store, "b", 2)
         await state_store.record_batch(VOID, {}, lambda: True)
-        return await start_leader(store, 4)
+        return await start_leader(store)
 
     assert asyncio.run(scenario(MemoryStore())).list_voided_sites() == ["b"]
 
@@ -202,7 +219,7 @@ def test_site_that_is_enrolled_again_does_not_inherit_a_voided_update():
 def test_new_leader_rebuilds_the_same_state_after_each_event(seed):
     async def apply_random_event(state_store, index):
         table, open_round = state_store.updates, state_store.round
-        event = generator.choice([*SITES, "void", "void", "seal", "commit", "upgrade"])
+        event = generator.choice([*SITES, "void", "void", "seal", "commit"])
         known = [*table.members.values(), *table.voided.values()]
         indexes = {a.update.site: a.checksum for a in known}
         if event in SITES and event not in table.folded:
@@ -217,15 +234,12 @@ def test_new_leader_rebuilds_the_same_state_after_each_event(seed):
         elif event == "commit":
             record = VersionRecord.build(open_round.parent.id, "0" * 64, {}, Ledger(), 0)
             await state_store.commit_version(record, {})
-        elif event == "upgrade":
-            state_store.state = state_store.state.replace(feature_level=4)
 
     async def scenario(store):
-        state_store = await start_leader(store, 3)
+        state_store = await start_leader(store)
         for index in range(1, 40):
             await apply_random_event(state_store, index)
-            level, parent = state_store.state.feature_level, state_store.round.parent
-            successor = await start_leader(store, level, parent)
+            successor = await start_leader(store, state_store.round.parent)
             assert describe_state(successor) == describe_state(state_store)
             state_store = generator.choice([state_store, successor])
 
@@ -235,7 +249,7 @@ def test_new_leader_rebuilds_the_same_state_after_each_event(seed):
 
 def test_finish_does_not_wait_for_a_withdrawn_update():
     async def run():
-        state_store = await start_leader(MemoryStore(), 4)
+        state_store = await start_leader(MemoryStore())
         await accept_update(state_store, "a", 1)
         await state_store.record_batch(VOID, {}, lambda: True)
         assert state_store.list_awaited_sites() == ["a"]
@@ -247,14 +261,14 @@ def test_finish_does_not_wait_for_a_withdrawn_update():
     asyncio.run(run())
 
 
-def test_new_leader_has_both_voided_updates_of_a_site_at_feature_level_3():
+def test_new_leader_has_both_voided_updates_of_a_site():
     async def scenario(store):
-        state_store = await start_leader(store, 3)
+        state_store = await start_leader(store)
         for index, base_number in enumerate([1, 0]):  # the lower base overtakes nothing
             update = create_update("a").replace(update_id=f"{index:032}", base_version=base_number)
             batch = BatchRecord(batch_id=SequenceId(1, index), updates=(update,))
             await state_store.record_batch(batch, {}, lambda: True)
             await state_store.record_batch(VOID, {}, lambda: True)
-        return (await start_leader(store, 3)).list_pending_acceptances()
+        return (await start_leader(store)).list_pending_acceptances()
 
     assert sorted(a.update.base_version for a in asyncio.run(scenario(MemoryStore()))) == [0, 1]

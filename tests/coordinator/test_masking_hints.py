@@ -18,7 +18,6 @@ class Leader:
     def __init__(self):
         self.state_store = SimpleNamespace(
             round=SimpleNamespace(number=1, layout=LAYOUT, parent=SimpleNamespace(ledger=Ledger())),
-            state=SimpleNamespace(feature_level=3),
             list_placed_workers=list,
             site_counts=Counter(trunk=5, rare=2, head=5),
         )

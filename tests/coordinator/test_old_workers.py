@@ -35,7 +35,7 @@ def run_term(monkeypatch):
     async def save_records(records):
         values.update({key: record.encode() for key, record in records.items()})
 
-    def run_term(workers, refused_workers=(), is_restored=False, seconds=10, revoked_ids=()):
+    def run_term(workers, is_restored=False, seconds=10, revoked_ids=()):
         state = SimpleNamespace(
             feature_level=OLD_LEVEL,
             revoked_credentials=revoked_ids,
@@ -65,7 +65,7 @@ def run_term(monkeypatch):
         async def maintain_level():
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(seconds):
-                    await feature_level.maintain_feature_level(context, refused_workers)
+                    await feature_level.maintain_feature_level(context)
 
         run_in_virtual_time(maintain_level())
         return state.feature_level > OLD_LEVEL
@@ -103,8 +103,3 @@ def test_old_worker_holds_the_level_until_its_newest_credential_is_revoked(
 def test_restored_cluster_waits_for_further_workers(run_term):
     assert not run_term([build_worker("a")], is_restored=True)
     assert run_term([build_worker("a")], is_restored=True, seconds=40)
-
-
-def test_workers_that_wait_for_the_level_raise_it(run_term):
-    assert not run_term([])
-    assert run_term([], refused_workers=[build_worker("a")])

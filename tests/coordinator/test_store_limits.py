@@ -20,6 +20,7 @@ from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Address, Peer, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration, SequenceId, build_refusal
+from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.cluster.initialize import MAX_CHUNK_COUNT, initialize_federation
 from blockfed.server.coordinator.api.certificates import _replace_key
@@ -55,7 +56,11 @@ class CheckedLeadership:
 
 def create_state_store(leadership):
     state = ClusterState(
-        latest=PARENT.id, deadline=0, settings=Settings(), grant_key="", feature_level=3
+        latest=PARENT.id,
+        deadline=0,
+        settings=Settings(),
+        grant_key="",
+        feature_level=PROTOCOL_VERSION,
     )
     history = mock.Mock(read_record=mock.AsyncMock(return_value=PARENT))
     return StateStore(mock.Mock(), leadership, history, state, OpenRound(LAYOUT, PARENT))
@@ -105,7 +110,6 @@ def test_largest_batch_fits_one_transaction(block_count, metric_count):
 @pytest.mark.parametrize(("block_count", "metric_count"), [(1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)])
 def test_largest_refused_batch_fits_one_transaction(block_count, metric_count):
     state_store = create_state_store(CheckedLeadership())
-    state_store.state = state_store.state.replace(feature_level=4)
     batch = build_batch(state_store, limit_batch(create_uploads(200, block_count, metric_count)))
     refusal = build_refusal(RefusalReason.NORM_OUTLIER, "x" * 1000)
     refusals = {(update.site, update.update_id): refusal for update in batch.updates}
@@ -158,11 +162,13 @@ def test_largest_acceptances_fit_their_transactions_and_have_checksums():
             batch = batch.replace(updates=(update,), checksums={upload.site: 2**64 - 1})
             await state_store.record_batch(batch, {}, lambda: True)
         await void_round(state_store, {})
+        await state_store._carry_acceptances(())
 
     asyncio.run(scenario())
 
-    acceptance = Acceptance.decode(state_store._leadership.values[f"acceptances/{uploads[0].site}"])
-    assert acceptance.unsettled_mask == "0" * MAX_BLOCK_COUNT
+    acceptance = Acceptance.decode(
+        state_store._leadership.values[f"acceptances/{uploads[0].site}/0"]
+    )
     assert acceptance.checksum == 2**64 - 1
 
 
@@ -237,7 +243,8 @@ def test_round_of_the_most_sites_is_voided_after_their_renewals(key_count):
 
     asyncio.run(void_round(state_store, {upload.site: REFUSAL for upload in uploads[:100]}))
 
-    assert len(state_store.state.voided_sites) >= (1000 if key_count else MAX_SITE_COUNT - 100)
+    assert not state_store.updates.folded
+    assert len(state_store.updates.voided) == MAX_SITE_COUNT - 100
 
 
 def test_site_renews_only_while_its_replaced_key_fits_the_state():

@@ -2,19 +2,15 @@
 
 import base64
 import zlib
-from dataclasses import replace
 
 import pytest
 
 from blockfed.protocol.manifest_delta import apply_manifest_delta
-from blockfed.protocol.sites import GET_VERSION, VersionOffer, VersionRequest
-from blockfed.server.coordinator.api.versions import get_version
-from tests.deterministic.test_accepted_updates import run_on_leader
-from tests.deterministic.test_persistence import get_context
+from blockfed.protocol.sites import GET_VERSION, VersionOffer
 from tests.deterministic.test_regressions import run_scenario
 
 
-def test_sites_of_protocol_version_4_receive_exact_and_smaller_deltas():
+def test_sites_receive_exact_and_smaller_deltas():
     offers = []
 
     def record_offer(step, is_reply, _caller, _callee, message):
@@ -35,11 +31,6 @@ def test_sites_of_protocol_version_4_receive_exact_and_smaller_deltas():
         )
         assert offer.manifest_json is None
         assert len(offer.manifest_delta) < 0.75 * len(record.manifest_json)
-
-        peer = replace(simulation.workload.sites[0].node.peer, protocol_version=3)
-        request = VersionRequest(known_digest=parent.digest)
-        offer = await run_on_leader(simulation, get_version(get_context(simulation), peer, request))
-        assert (offer.manifest_json, offer.manifest_delta) == (record.manifest_json, "")
 
     run_scenario(scenario)
 

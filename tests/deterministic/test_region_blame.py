@@ -331,6 +331,7 @@ def test_region_with_an_unrevoked_worker_is_not_forgotten(has_placement):
 
         assert [region.name for region in reply.regions] == sorted(REGIONS)
         rebooting_node.start()
+        revoked_node.start()  # else the final check counts the memory of its crashed process
         await simulation.wait_for_progress()
 
     run_scenario(scenario)

@@ -6,11 +6,10 @@ from unittest import mock
 import pytest
 
 from blockfed.protocol import masks, persistence, replicas, sites, workers
-from blockfed.server.coordinator.records import BATCH_PREFIX, BatchRecord
 from blockfed.server.coordinator.rounds import reduction
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.transport.regions import RegionSelector
-from tests.deterministic.regions import SITE_REGIONS, create_region_config, run_with_regions
+from tests.deterministic.regions import create_region_config, run_with_regions
 from tests.deterministic.test_masked_rounds import get_hold_reasons
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import accept_all_sites, get_context, set_paused
@@ -199,14 +198,9 @@ def test_sealed_members_that_cannot_use_another_region_hold_their_blocks():
     run_scenario(scenario, is_masked=True, allowed_regions={"site-5": ("eu",)})
 
 
-def limit_feature_level(monkeypatch, level):
-    for module in ("service", "feature_level"):
-        monkeypatch.setattr(f"blockfed.server.coordinator.{module}.PROTOCOL_VERSION", level)
-
-
 def run_two_sealed_voids(region):
-    """Void asia, whose site resends to us, then `region`. Return batches, holds and failures."""
-    batches, hold_reasons = [], {}
+    """Void asia, whose site resends to us, then `region`. Return holds and failures."""
+    hold_reasons = {}
 
     async def scenario(simulation):
         def delay_commit(step, is_reply, *_):
@@ -233,41 +227,19 @@ def run_two_sealed_voids(region):
 
         await void_group(region)
 
-        values = sorted(simulation.cluster.consensus.values.items())
-        batches.extend(BatchRecord.decode(v) for k, v in values if k.startswith(BATCH_PREFIX))
         observers.remove(delay_commit)
         hold_reasons.update(get_hold_reasons(await wait_for_record(simulation, number)))
 
     result = run_with_regions(0, create_region_config(is_masked=True), scenario)
-    return batches, hold_reasons, result.failures
+    return hold_reasons, result.failures
 
 
 @pytest.mark.parametrize("region", ["asia", "us"], ids=["previous group", "new group"])
 def test_sealed_member_that_changed_its_group_counts_once_after_a_second_void(region):
-    _, hold_reasons, failures = run_two_sealed_voids(region)
+    hold_reasons, failures = run_two_sealed_voids(region)
 
     assert not failures
     assert hold_reasons == {}
-
-
-@pytest.mark.parametrize("region", ["asia", "us"], ids=["previous group", "new group"])
-def test_release_040_can_load_two_sealed_voids_of_feature_level_4(monkeypatch, region):
-    """It applies a void to each member's first group, and exits on a resend of any other member."""
-    limit_feature_level(monkeypatch, 4)
-
-    batches, _, failures = run_two_sealed_voids(region)
-
-    assert all("cannot unmask" in failure for failure in failures)  # see tests/known_issues
-    assert sum(batch.discards_accumulators for batch in batches) >= 1 + (region == "us")
-    first_groups, folded_sites = {}, set()
-    for batch in batches:
-        assert batch.voided_at is None
-        folded_sites -= {s for s, name in first_groups.items() if name in batch.voided_groups}
-        for update in batch.updates:
-            assert update.site not in folded_sites
-            folded_sites.add(update.site)
-            first_groups.setdefault(update.site, batch.group_name)
-    assert folded_sites == first_groups.keys()
 
 
 def permit_deferral_voids(simulation, monkeypatch, policies):
@@ -304,13 +276,3 @@ def test_site_is_told_before_its_upload_that_no_region_can_add_its_sum(monkeypat
 
     policies = {"site-2": ("eu",), "site-6": ("asia",)}
     run_scenario(scenario, allowed_regions=policies)
-
-
-def test_block_without_any_sum_is_held_after_two_voids_of_feature_level_4(monkeypatch):
-    limit_feature_level(monkeypatch, 4)
-    monkeypatch.setattr("tests.deterministic.regions.SITE_REGIONS", ("asia",) * len(SITE_REGIONS))
-
-    _, hold_reasons, failures = run_two_sealed_voids("us")
-
-    assert not failures
-    assert set(hold_reasons.values()) == {"sealed_update_lost"}

@@ -39,16 +39,6 @@ def test_schedules_keep_every_promise_if_replicas_vote_without_old_records(monke
     assert any(LIST_ANCESTORS.path in line for r in results for line in r.format_trace())
 
 
-def test_voids_at_feature_level_3_keep_every_promise(monkeypatch):
-    for module in ("service", "feature_level"):
-        monkeypatch.setattr(f"blockfed.server.coordinator.{module}.PROTOCOL_VERSION", 3)
-
-    results = [run_revalidation_schedule(seed) for seed in range(4)]
-
-    assert [result.format_report() for result in results if result.failures] == []
-    assert all(any("acceptances/" in line for line in r.format_trace()) for r in results)
-
-
 @pytest.mark.parametrize("first_seed", [0, 8])
 def test_combined_schedules_keep_every_promise(first_seed):
     results = [run_combined_schedule(seed) for seed in range(first_seed, first_seed + 8)]

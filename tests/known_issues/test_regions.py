@@ -30,11 +30,9 @@ from tests.deterministic.test_region_updates import (
     commit_round,
     exit_sites,
     get_update_ids,
-    limit_feature_level,
     list_counted_ids,
     list_sites,
     restart_region,
-    run_two_sealed_voids,
 )
 from tests.deterministic.test_regions import run_scenario
 from tests.support import write_init_inputs
@@ -261,11 +259,3 @@ def test_cut_link_spares_the_only_region_that_reaches_the_mask_service():
     mask_outage.run_masked_scenario(scenario, 10)
 
     assert commit_counts[0] > 0
-
-
-def test_second_void_in_a_sealed_round_holds_no_block_at_feature_level_4(monkeypatch):
-    limit_feature_level(monkeypatch, 4)
-
-    _, hold_reasons, _ = run_two_sealed_voids("us")
-
-    assert hold_reasons == {}

@@ -215,12 +215,3 @@ def test_viewer_renews_in_a_rotation_and_survives_failover(cluster, add_person, 
         assert [record.name for record in viewer.list_operators(120)] == ["viewer-1"]
         with pytest.raises(RequestError, match="a viewer can neither"):
             viewer.pause_rounds(60)
-
-
-def test_issued_record_has_no_field_that_the_previous_release_refuses(cluster, add_person):
-    add_person("recorded")
-
-    paths = list((cluster.federation_directory / "issued-operators").iterdir())
-
-    assert paths
-    assert not [path for path in paths if "replicas_digest" in path.read_text()]

@@ -17,7 +17,7 @@ from blockfed.testing import LocalCluster
 from blockfed.torch import write_initial_model
 from tests.control.harness import run_command
 from tests.privacy.test_table_detection import build_file_schema
-from tests.support import run_blockfed, wait_until, write_init_inputs
+from tests.support import run_blockfed, write_init_inputs
 
 CONFIG = """
 name = "x"
@@ -143,7 +143,6 @@ def test_status_of_an_earlier_federation_names_the_modality_and_its_remedy(tmp_p
     tensors = {name: np.zeros(shape, np.float32) for name, shape in SHAPES.items()}
     paths = write_init_inputs(tmp_path, CONFIG + HAS_TOKENS, tensors)
     with LocalCluster(*paths, tmp_path, replica_count=1, worker_count=1) as cluster:
-        wait_until(lambda: cluster.operator.get_status().feature_level >= 5)
         (alert,) = cluster.operator.get_status().alerts_by_topic["blocks"]
         assert "modality 'report'" in alert
 

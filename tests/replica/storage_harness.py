@@ -20,7 +20,7 @@ from blockfed.protocol.sites import Routing
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.history import History
 from blockfed.server.replica.record_store import RecordStore
-from blockfed.server.replica.version_store import PACK_FEATURE_LEVEL, VersionStore
+from blockfed.server.replica.version_store import VersionStore
 from blockfed.transport.download import ChunkDownloader
 
 WORKER, PEER = (Address(node=name, host="127.0.0.1", port=1) for name in ("worker", "peer"))
@@ -84,7 +84,7 @@ class Model:
 class Storage:
     """Also acts as its own network, in which `model` is the worker and `peer` another `Storage`."""
 
-    def __init__(self, directory, model, peer=None, feature_level=PACK_FEATURE_LEVEL):
+    def __init__(self, directory, model, peer=None):
         self.directory, self.model, self.peer = directory, model, peer
         self.chunks, records = ChunkStore(directory / "chunks"), RecordStore(directory)
         self.requested_digests = []
@@ -92,7 +92,6 @@ class Storage:
         self._history = History(records, None, [])
         downloader = ChunkDownloader(self, [PEER], 1)
         self._versions = VersionStore(model.layout, self.chunks, records, self._history, downloader)
-        self._versions.feature_level = feature_level
 
     def store_candidate(self, record, is_early=False):
         asyncio.run(self._versions.store_candidate(record, self.model.routing, is_early=is_early))

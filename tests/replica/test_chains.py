@@ -144,17 +144,6 @@ def test_empty_replica_needs_little_more_disk_than_its_peer(tmp_path):
 
 
 @CHUNK_SIZES
-def test_no_pack_is_written_below_its_feature_level(tmp_path, chunk_bytes):
-    storage = build_storage(tmp_path, model := Model("int4", chunk_bytes), 3, feature_level=3)
-
-    assert storage.list_file_sizes().keys() == model.contents.keys()
-    upgraded = Storage(tmp_path, model)
-    upgraded.commit_version(record := model.advance_blocks())
-    upgraded.assert_complete()
-    assert record.chunk_digests.isdisjoint(upgraded.requested_digests)
-
-
-@CHUNK_SIZES
 @pytest.mark.parametrize("candidate", ["advanced", "held", "voted early"])
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_vote_repairs_a_damaged_chain_or_fails(tmp_path, damage, candidate, chunk_bytes):

@@ -140,7 +140,7 @@ def test_cancelled_stream_loses_no_job_that_the_writer_has_taken(tmp_path):
             taken_indexes.add(index)
 
     async def cancel_stream():
-        async with open_chunk_writer(ChunkStore(tmp_path), True) as writer:
+        async with open_chunk_writer(ChunkStore(tmp_path)) as writer:
             stream = asyncio.create_task(run_stream(writer))
             for _ in range(1000):
                 await asyncio.sleep(0)

@@ -163,7 +163,7 @@ def test_chain_ends_at_the_size_limit(tmp_path, monkeypatch):
 def test_corrupt_candidate_is_not_committed(tmp_path):
     store = create_store(tmp_path / "own")
     store.write_candidate(RECORDS[0])
-    next((tmp_path / "own" / "candidates").iterdir()).write_text("corrupt")
+    next((tmp_path / "own" / "candidates").glob("0*")).write_text("corrupt")
 
     catch_up(store, PeerNetwork(create_store(tmp_path / "peer", RECORDS[:1])), RECORDS[0])
 

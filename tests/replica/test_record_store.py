@@ -25,7 +25,7 @@ def test_record_names_are_not_interned(tmp_path):
         assert store.list_committed_versions() == [RECORD.id]
 
     assert RECORD.digest not in str(intern.call_args_list)
-    assert not any((tmp_path / "candidates").iterdir())
+    assert not any(path.is_file() for path in (tmp_path / "candidates").iterdir())
 
 
 def test_unreadable_record_counts_as_corrupt(tmp_path):

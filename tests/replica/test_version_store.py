@@ -26,16 +26,13 @@ from tests.replica.storage_harness import Model, build_storage
 pytestmark = pytest.mark.skipif(not HAS_LOSSLESS_EXTENSION, reason="no C extension")
 
 
-@pytest.mark.parametrize("feature_level", [3, 4])
 @pytest.mark.parametrize("encoding", ["lossless", "int8"])
 @pytest.mark.parametrize(
     "fault", [None, "no base", "corrupt base", "no step", "corrupt step", "wrong step"]
 )
-def test_replica_receives_the_chunk_only_if_the_step_cannot_rebuild_it(
-    tmp_path, encoding, fault, feature_level
-):
+def test_replica_receives_the_chunk_only_if_the_step_cannot_rebuild_it(tmp_path, encoding, fault):
     model = Model(encoding, chunk_count=1)
-    storage = build_storage(tmp_path, model, 1, feature_level=feature_level)
+    storage = build_storage(tmp_path, model, 1)
     record = model.advance_blocks()
     entry, other_entry = record.manifest.blocks.values()
     digest, (step,) = entry.chunks[0].digest, entry.chunks[0].steps
@@ -58,7 +55,7 @@ def test_replica_receives_the_chunk_only_if_the_step_cannot_rebuild_it(
     assert step.digest in storage.requested_digests or fault == "no base"
     assert (digest in storage.requested_digests) == bool(fault)
     if fault != "wrong step":
-        is_linked = feature_level == 4 and not fault
+        is_linked = not fault
         is_kept = encoding == "int8" and fault not in ("no step", "corrupt step")
         assert (step.digest in storage.chunks.list_digests()) == (is_linked or is_kept)
 

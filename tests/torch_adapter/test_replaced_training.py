@@ -3,7 +3,6 @@
 import contextlib
 import copy
 import itertools
-import math
 import shutil
 import signal
 
@@ -15,7 +14,6 @@ from torch.testing import assert_close
 
 from blockfed import Client, UpdateRefusedError
 from blockfed.errors import ConfigurationError
-from blockfed.site.submission import foreign_updates
 from blockfed.torch import join_continuously, join_federation, preview_update
 from blockfed.torch.boundaries import private_history
 from blockfed.torch.boundaries.private_history import PrivateHistory
@@ -374,12 +372,7 @@ def read_next_job(directory):
         return model.common[:3].tolist(), model.rare[:3].tolist()
 
 
-@pytest.mark.parametrize("has_lookup", [True, False])
-def test_restored_progress_does_not_count_again(
-    federation, tmp_path, caplog, monkeypatch, has_lookup
-):
-    if not has_lookup:  # as below the feature level of FIND_UPDATE
-        monkeypatch.setattr(foreign_updates, "FIND_UPDATE_FEATURE_LEVEL", math.inf)
+def test_restored_progress_does_not_count_again(federation, tmp_path, caplog):
     model, directory = StepModel(), federation.enroll_site()
     with join_continuously(model, directory, step_model.COUNTS, steps_per_round=1) as site:
         train_steps(site, model, [0, 1])  # the second step is saved

@@ -136,10 +136,7 @@ def _print_transfer_times(layout: Layout, is_masked: bool) -> None:
 def _print_frozen_base(schema: Schema) -> None:
     if schema.frozen_base:
         megabytes = sum(schema.tensors[name].byte_count for name in schema.frozen_base) / 1e6
-        print(
-            f"The frozen base of {megabytes:,.1f} MB is stored once, and is part of no round. "
-            "Sites need blockfed 0.4.0 or later."
-        )
+        print(f"The frozen base of {megabytes:,.1f} MB is stored once, and is part of no round.")
 
 
 def _print_lookup_tables(schema: Schema, settings: Settings) -> None:

@@ -21,7 +21,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.schema import format_names
 from blockfed.operator.operator import Operator
 from blockfed.operator.rotation import list_uninformed_sites
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.membership import RECORD_REISSUE, Revocation
 from blockfed.protocol.rpc import Role
 from blockfed.security.revocation import list_previous_ids
@@ -110,11 +110,7 @@ def _revoke_previous_keys(
             if status.replicas.get(name) or (is_running_worker and not revokes_running):
                 return f"{name} still runs. {deferred}"
             request = Revocation(name=name, credential_id=credential_ids[-1])
-            try:
-                operator.call(RECORD_REISSUE, request, timeout)
-            except RequestError as error:
-                if error.code is not ErrorCode.NOT_FOUND:  # as from a leader of 0.4.0
-                    raise
+            operator.call(RECORD_REISSUE, request, timeout)
             operator.revoke_credentials(name, credential_ids, timeout)
     except TimeoutError:
         return f"The cluster of {name} does not answer. {deferred}"

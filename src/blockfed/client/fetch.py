@@ -3,7 +3,7 @@
 1. Request `/v1/version`, with `after` to wait for a newer one. A reply without `digest` means: ask
    again.
 2. Check that the BLAKE3 digest of `manifest_json` continues the history that the site has seen.
-   From protocol version 4, a `known_digest` of the parent may yield a `manifest_delta` instead
+   A `known_digest` of the parent may yield a `manifest_delta` instead
    (`protocol/manifest_delta.py`).
 3. Read the missing chunks or their steps from their owners, and check each chunk's digest. Replicas
    are the last resort.

@@ -184,14 +184,14 @@ class Settings(Record):
     retention: RetentionConfig = RetentionConfig()
     min_examples: dict[Name, Count] = {}  # by block; replaces rounds.min_table_examples
     frozen: Annotated[dict[Name, StrictBool], OMIT_IF_EMPTY] = {}  # by block
-    # By block, from feature level 5. False states that no token table is among its tensors.
+    # By block. False states that no token table is among its tensors.
     has_table: Annotated[dict[Name, StrictBool], OMIT_IF_EMPTY] = {}
     optimizers: Annotated[dict[Name, OptimizerSettings], OMIT_IF_EMPTY] = {}  # by block
     encodings: Annotated[EncodingSettings | None, OMIT_IF_NONE] = None  # None: the schema's
-    hyperparameters: Hyperparameters = {}  # from feature level 4
+    hyperparameters: Hyperparameters = {}
     stopping: Annotated[StoppingConfig, Field(exclude_if=lambda s: s == StoppingConfig())] = (
         StoppingConfig()
-    )  # likewise
+    )
 
     @property
     def frozen_blocks(self) -> tuple[str, ...]:

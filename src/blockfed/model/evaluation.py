@@ -25,7 +25,7 @@ class EvaluationReport(Record):
     version_number: int
     example_count: int
     metrics: dict[str, float]
-    # From feature level 5: the counts that replace `example_count`, by metric.
+    # The counts that replace `example_count`, by metric.
     example_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = EMPTY_DICT
 
     def get_example_count(self, metric_name: str) -> int:
@@ -96,7 +96,7 @@ class MetricSummary(Record):
     mean: float = 0  # weighted by example count; an inflated count is limited
     example_count: int = 0
     site_count: int = 0
-    # Reports with an impossible count, which are not in the other fields. From feature level 3.
+    # Reports with an impossible count, which are not in the other fields.
     omitted_site_count: Annotated[int, OMIT_IF_EMPTY] = 0
     # No ledger stores the remaining fields.
     # Sites whose score is impossible in the others' unit, and the mean with them.

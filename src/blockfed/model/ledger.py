@@ -35,7 +35,7 @@ class AcceptedUpdate(Record):
     unchanged_mask: Annotated[str, OMIT_IF_EMPTY] = ""  # as in `Declaration`
     # By block: the lower count with which the guard weights the update.
     limited_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = EMPTY_DICT
-    encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None  # as declared, from feature level 2
+    encoding: Annotated[Encoding | None, OMIT_IF_EMPTY] = None  # as declared
     # By block, for a masked update: the signed weight, which the site has applied.
     applied_weights: Annotated[dict[str, float], OMIT_IF_EMPTY] = EMPTY_DICT
     script_digest: Annotated[str | None, OMIT_IF_EMPTY] = None  # as in `Declaration`
@@ -66,8 +66,8 @@ class HoldReason(StrEnum):
     # Fewer than K of the contributors trained the parameters, so only the buffers advanced.
     TOO_FEW_PARAMETER_CONTRIBUTORS = "too_few_parameter_contributors"
     NON_FINITE_RESULT = "non_finite_result"
-    FROZEN = "frozen"  # by an operator; needs feature level 2
-    OUTLIER = "outlier"  # by the guard, for an accepted norm or count; needs feature level 4
+    FROZEN = "frozen"  # by an operator
+    OUTLIER = "outlier"  # by the guard, for an accepted norm or count
     REGION_POLICY = "region_policy"  # the `allowed_regions` of its sites leave no region to add it
     # Only with secure aggregation:
     MASK_SUM_WITHHELD = "mask_sum_withheld"  # by a rule of the mask service
@@ -115,7 +115,7 @@ class Action(Record):
 class Ledger(Record):
     updates: tuple[AcceptedUpdate, ...] = ()
     blocks: dict[str, BlockHealth] = {}
-    # In a version that no round produced: the last round's held blocks. From feature level 3.
+    # In a version that no round produced: the last round's held blocks.
     earlier_holds: Annotated[dict[str, BlockHealth], OMIT_IF_EMPTY] = {}
     metrics: dict[str, float] = {}  # example-weighted means of the updates' metrics
     evaluations: Evaluations = Evaluations()  # of earlier versions
@@ -128,7 +128,7 @@ class Ledger(Record):
     latest_samples: dict[Quantity, dict[str, dict[str, float]]] = {}  # of the other quantities
     # By block, then by site: the rounds with reports since the site's samples, if any.
     old_sample_round_counts: Annotated[dict[str, dict[str, int]], OMIT_IF_EMPTY] = {}
-    withheld_sums: Annotated[dict[str, WithheldSum], OMIT_IF_EMPTY] = {}  # from feature level 5
+    withheld_sums: Annotated[dict[str, WithheldSum], OMIT_IF_EMPTY] = {}
     # Unused. Releases 0.3.0 and 0.3.1 stored them.
     sample_bases: Annotated[dict[str, JsonValue], OMIT_IF_EMPTY] = {}
     norm_drifts: Annotated[dict[str, JsonValue], OMIT_IF_EMPTY] = {}
@@ -146,7 +146,7 @@ class Ledger(Record):
     def build_successor(self, *, keep_holds: bool) -> Self:
         """Return the guard's state and the counted bases, from which every next ledger starts.
 
-        `keep_holds` is for a version that no round produces, and needs feature level 3.
+        `keep_holds` is for a version that no round produces.
         """
         health = self.last_round_health if keep_holds else {}
         return type(self)(

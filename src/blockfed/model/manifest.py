@@ -56,12 +56,12 @@ class StoredChunk(Record):
     digest: Digest
     # The server optimizer's state for this chunk.
     optimizer_digests: tuple[Digest, ...] = Field(default=(), exclude_if=operator.not_)
-    # From feature level 4: what ternary steps have not yet added to the values.
+    # What ternary steps have not yet added to the values.
     residual_digest: Digest | None = Field(default=None, exclude_if=operator.not_)
     step: LegacyStep | None = Field(default=None, exclude_if=operator.not_)  # the last, if int8
-    # From feature level 2: consecutive steps, of which the last one gives `digest`.
+    # Consecutive steps, of which the last one gives `digest`.
     steps: tuple[StoredStep, ...] = Field(default=(), exclude_if=operator.not_)
-    # From feature level 4, with `steps`: the content's `compute_chunk_checksum`.
+    # With `steps`: the content's `compute_chunk_checksum`.
     checksum: Annotated[Count | None, OMIT_IF_NONE] = None
 
     @field_validator("steps", mode="before")
@@ -125,7 +125,7 @@ class Manifest(ManifestHeader):
     extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
     appended_blocks: Annotated[dict[str, BlockEntry], OMIT_IF_EMPTY] = {}
     hyperparameters: Hyperparameters = {}  # for training from this version
-    # From feature level 4: the study is finished while this version is the latest. A site accepts
+    # The study is finished while this version is the latest. A site accepts
     # a `FinishReason` of any release.
     finish_reason: Annotated[str | None, OMIT_IF_NONE] = None
 

@@ -37,8 +37,6 @@ def add_operator(
         output_directory.is_file() or any(output_directory.iterdir())
     ):
         raise ConfigurationError(f"{output_directory} is not an empty directory")
-    if (feature_level := operator.get_status(timeout).feature_level) < 4:
-        raise ConfigurationError("a named operator needs feature level 4; upgrade every server")
     operator.refresh_directory(timeout)
     authority.reload_files()
     try:
@@ -54,15 +52,12 @@ def add_operator(
     except ValidationError as error:
         raise ConfigurationError(f"invalid operator: {describe_validation_error(error)}") from None
     connection = read_record(operator.directory / CONNECTION_FILE_NAME, Connection)
-    if feature_level >= 5:
-        addresses = ReplicaAddresses(addresses=connection.replicas)
-        record = record.replace(replicas_digest=addresses.digest)
+    record = record.replace(replicas_digest=ReplicaAddresses(addresses=connection.replicas).digest)
     create_directory(output_directory)
     operator.call(ADD_OPERATOR, record, timeout)
     _revoke_ids(operator, name, _list_issued_ids(operator.directory, name), timeout)
     issued_directory = create_directory(operator.directory / ISSUED_DIRECTORY_NAME)
-    issued_record = record.replace(replicas_digest="")  # release 0.4.0 refuses that field
-    write_record(issued_directory / f"{record.credential_id}.json", issued_record)
+    write_record(issued_directory / f"{record.credential_id}.json", record)
     write_record(output_directory / CONNECTION_FILE_NAME, connection)
     peer = Peer(Role.OPERATOR, name, record.credential_id, access=record.access)
     authority.issue_credentials(peer, output_directory)
@@ -70,8 +65,6 @@ def add_operator(
 
 
 def list_operators(operator: OperatorSession, timeout: float | None) -> list[OperatorRecord]:
-    if operator.get_status(timeout).feature_level < 4:  # the leader may lack the endpoint
-        return []
     return list(operator.call(LIST_OPERATORS, Empty(), timeout).operators)
 
 

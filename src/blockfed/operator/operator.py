@@ -162,10 +162,8 @@ class Operator(OperatorSession):
         """Return the evaluations of the retained versions and of the `recent_count` latest."""
         status = self.get_status(timeout)
         end, retained = status.latest.number + 1, frozenset(status.retained_versions)
-        overview = EvaluationOverview()
-        if status.feature_level >= 4:
-            overview = self.run_coroutine(self._fetch_complete_overview(), timeout)
-        known = {} if overview.selections is None else overview.summaries
+        overview = self.run_coroutine(self._fetch_complete_overview(), timeout)
+        known = overview.summaries
         # A version may have been committed and evaluated since `status`.
         selected = [x for by_sign in (overview.selections or {}).values() for x in by_sign.values()]
         retained = retained.union(selection.number for selection in selected)
@@ -382,11 +380,7 @@ class Operator(OperatorSession):
     ) -> SiteRecord:
         """Refuse the site's updates that are not accepted yet, or with `undo` end that."""
         change = membership.SiteChange(name=build_entry(name, (), 1).name, is_quarantined=not undo)
-        site = self.call(membership.UPDATE_SITE, change, timeout)
-        if site.is_quarantined == undo and self.get_status(timeout).feature_level < 4:
-            # A leader of release 0.3.1 ignores the field.
-            raise ConfigurationError("a quarantine needs feature level 4; upgrade every server")
-        return site
+        return self.call(membership.UPDATE_SITE, change, timeout)
 
     def revoke_site(self, name: str, timeout: float | None = None) -> membership.RevocationResult:
         """Refuse a site's key or token on every node, and drop its update from the open round."""
@@ -498,7 +492,7 @@ class Operator(OperatorSession):
             if is_finished and progress.awaited_sites and progress != previous:
                 message = "rounds continue until %s have resent their confirmed updates"
                 logger.warning(message, format_names(progress.awaited_sites))
-            request, previous = request.replace(is_poll=progress.accepts_polls), progress
+            request, previous = request.replace(is_poll=True), progress
         return progress.number
 
     async def _poll_progress(self, endpoint: Call[Request, Progress], request: Request) -> int:

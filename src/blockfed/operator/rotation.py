@@ -130,9 +130,8 @@ def list_uninformed_sites(operator: OperatorSession, timeout: float | None) -> l
     replicas = operator.call(GET_ANNOUNCEMENT, Empty(), timeout).replicas
     sites = _list_admitted_sites(operator, timeout)
     digests = {site.name: site.replicas_digest for site in sites}
-    if operator.get_status(timeout).feature_level >= 5:
-        records = list_operators(operator, timeout)
-        digests |= {f"operator/{record.name}": record.replicas_digest for record in records}
+    records = list_operators(operator, timeout)
+    digests |= {f"operator/{record.name}": record.replicas_digest for record in records}
     return [name for name, digest in digests.items() if replicas and digest != replicas.digest]
 
 

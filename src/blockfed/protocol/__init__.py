@@ -7,7 +7,7 @@ docs/protocol.md describes the endpoints of a round. These are a site's others, 
 - `/v1/error` (coordinator): `error_class` -> Empty
 - `/v1/masking` (coordinator, with secure aggregation): `{}` -> The weight multiplier, weight limit,
   weight capacity, bounds and `wide_chunks` for one masked update
-- `/v1/update/find` (coordinator, from feature level 5): `base_number`, `waits_for_commit` -> The
+- `/v1/update/find` (coordinator): `base_number`, `waits_for_commit` -> The
   `update_id` of the site's accepted or committed update from that base, and its `outcome`; or else
   the `voided_ids` of accepted ones that must be resent
 - `/v1/update/persist` (coordinator): `declaration`, `completion`, `unreachable_workers` ->

@@ -61,7 +61,7 @@ class ExclusionChange(Record):
 class EvaluationOverview(Record):
     summaries: dict[int, Summaries] = {}  # by version that is retained or recent
     revision: str = ""  # changes if the means of any other version may have changed
-    selections: Selections | None = None  # None from 0.4.0, and empty unless `is_complete`
+    selections: Selections | None = None  # empty unless `is_complete`
     is_complete: bool = True  # False: the leader has not yet read every ledger
     unread_numbers: tuple[int, ...] = ()
 
@@ -70,7 +70,7 @@ REPORT_EVALUATION = Call("/v1/evaluation/report", {Role.SITE}, EvaluationRequest
 GET_EVALUATION = Call(
     "/v1/evaluation/get", {Role.OPERATOR, Role.REPLICA}, VersionNumber, EvaluationSummary
 )
-# From feature level 4.
+#
 GET_SITE_RESULTS = Call("/v1/evaluation/sites", {Role.OPERATOR}, VersionNumber, SiteResults)
 REQUEST_EVALUATION = Call("/v1/evaluation/request", {Role.OPERATOR}, EvaluationOrder, Empty)
 SET_EXCLUDED = Call("/v1/evaluation/exclude", {Role.OPERATOR}, ExclusionChange, Empty)

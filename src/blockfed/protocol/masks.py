@@ -131,7 +131,7 @@ class MaskLimits(Record):
     max_weight_share: float
     weight_limits: dict[str, float]  # by registered site
     weight_capacity: float  # that suffices for this roster; the leader fixes the federation's
-    release: str | None = None  # of the node; None before 0.4.1
+    release: str | None = None  # of the node
 
     @property
     def total_weight_limit(self) -> float:
@@ -196,7 +196,7 @@ CHECK_ENVELOPES = Call(
 )
 PREPARE_MASKS = Call("/v1/masks/prepare", _LEADER, PrepareMasks, Empty, max_request_bytes=_LIMIT)
 SEAL_ROUND = Call("/v1/masks/seal", _LEADER, SealRequest, SealReply, max_request_bytes=_LIMIT)
-STORE_REVOCATIONS = Call(  # from release 0.3.1
+STORE_REVOCATIONS = Call(
     "/v1/masks/revocations", _LEADER, RevocationList, Empty, max_request_bytes=2 << 20
 )
 READ_MASK_SUMS = Download("/v1/masks/sums", {Role.WORKER}, ReadMaskSums, max_request_bytes=_LIMIT)

@@ -33,7 +33,7 @@ class SiteRecord(Record):
     invitation_expires_at: FiniteFloat = 0  # Unix time
     join_key_digest: Digest | None = None  # of the public key that used the token
     is_read_only: Annotated[bool, OMIT_IF_EMPTY] = False  # it may write no block
-    is_quarantined: Annotated[bool, OMIT_IF_EMPTY] = False  # likewise; from feature level 4
+    is_quarantined: Annotated[bool, OMIT_IF_EMPTY] = False  # likewise
     # What the site has adopted, as in `announcements.Adoption`.
     authority_generation: Annotated[int, OMIT_IF_EMPTY] = 0
     replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""
@@ -154,7 +154,7 @@ UPDATE_SITE = Call("/v1/operator/sites/update", _OPERATORS, SiteChange, SiteReco
 REVOKE_SITE = Call("/v1/operator/sites/revoke", _OPERATORS, SiteName, RevocationResult)
 REVOKE_SITES = Call("/v1/operator/sites/revoke-batch", _OPERATORS, SiteNames, RevocationResult)
 REVOKE_CREDENTIAL = Call("/v1/operator/credentials/revoke", _OPERATORS, Revocation, Empty)
-# From protocol version 5: states that the node of a credential returns with the next credential ID.
+# States that the node of a credential returns with the next credential ID.
 RECORD_REISSUE = Call("/v1/operator/credentials/reissue", _OPERATORS, Revocation, Empty)
 REPEAT_REVOCATIONS = Call(
     "/v1/replica/revocations/repeat",

@@ -104,7 +104,7 @@ class OperatorRecord(Record):
     credential_id: str
     access: OperatorAccess
     authority_generation: Count = 0  # of its certificate, as last reported
-    replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""  # likewise; from feature level 5
+    replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""  # likewise
 
 
 class OperatorList(Record):

@@ -37,7 +37,7 @@ class PersistRequest(Record):
     poll_seconds: PollSeconds = POLL_SECONDS
     # The workers that the next plan should avoid.
     unreachable_workers: Annotated[tuple[Address, ...], Field(max_length=1024)] = ()
-    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None
 
 
 class PersistStatus(RoutingReply):

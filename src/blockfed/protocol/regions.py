@@ -13,7 +13,6 @@ from pydantic import Field
 from blockfed.model.record import OMIT_IF_NONE, Name, Record
 from blockfed.protocol.rpc import Address, Call, Empty, Role
 
-REGION_FEATURE_LEVEL = 4
 MAX_REGION_COUNT = 16
 DEFAULT_GROUP_NAME = ""  # of the workers without a region
 
@@ -38,9 +37,8 @@ class RegionInfo(Record):
 class RegionList(Record):
     regions: tuple[RegionInfo, ...]
     # Of every worker and replica, also a lost one. None stands for a server without a known region.
-    # Empty from a leader below protocol version 5.
     server_regions: tuple[Name | None, ...] = ()
 
 
-# Served by the coordinator, from feature level 4.
+# Served by the coordinator.
 GET_REGIONS = Call("/v1/regions", {Role.SITE, Role.OPERATOR}, Empty, RegionList)

@@ -22,7 +22,7 @@ class VoteRequest(Record):
     record: VersionRecord
     routing: Routing | None  # where the new chunks are
     is_early: Annotated[bool, OMIT_IF_EMPTY] = False  # the vote is discarded, so nothing is reread
-    # From feature level 4, by region: the workers that have acknowledged `Distribute`.
+    # By region: the workers that have acknowledged `Distribute`.
     region_routings: Annotated[dict[str, Routing], OMIT_IF_EMPTY] = {}
 
     def encode(self) -> bytes:
@@ -65,7 +65,7 @@ class WorkerProbe(Record):
 
 
 class ProbeReply(ChunkIndexes):
-    group_names: tuple[str, ...] = ()  # of the workers that answered; from protocol version 5
+    group_names: tuple[str, ...] = ()  # of the workers that answered
 
 
 class ConnectionReport(Record):
@@ -116,6 +116,6 @@ PROBE_WORKERS = Call(
     ProbeReply,
     max_request_bytes=MAX_RECORD_BYTES,
 )
-# From protocol version 5. The leader asks a follower to open new connections to the replicas.
+# The leader asks a follower to open new connections to the replicas.
 PROBE_CONNECTIONS = Call("/v1/replica/probe-connections", _REPLICAS, Empty, ConnectionReport)
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

@@ -104,7 +104,7 @@ class Empty(Record):
 class Frame(NamedTuple):
     index: int  # type: ignore[assignment]  # shadows tuple.index
     payload: memoryview  # bytes that must not change after they are passed to the transport
-    encoding: Encoding | None = None  # of an update's chunk, from feature level 2
+    encoding: Encoding | None = None  # of an update's chunk
 
 
 class DeferrableFrame(Frame):

@@ -76,7 +76,6 @@ MAX_DIGESTS_PER_READ = 4096
 ALTERNATE_COUNT = 3
 CHUNKS_PER_ALTERNATE = 4  # about this many consecutive chunks of an owner have the same alternates
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
-FIND_UPDATE_FEATURE_LEVEL = 5
 MAX_POLL_SECONDS = 120  # that a site may ask for instead
 
 Label = Annotated[str, StringConstraints(min_length=1, max_length=MAX_LABEL_LENGTH)]
@@ -114,7 +113,7 @@ class Declaration(Record):
     unchanged_mask: Annotated[
         str, StringConstraints(pattern=r"^[0-9a-f]*$", max_length=1 << 16), OMIT_IF_EMPTY
     ] = ""
-    # From feature level 4: the SHA-256 of the site's training script, by the site's own claim.
+    # The SHA-256 of the site's training script, by the site's own claim.
     script_digest: Annotated[Digest | None, OMIT_IF_EMPTY] = None
     # Only a masked update has these four. The L2 norms are unweighted, by block.
     envelope: Annotated[Envelope | None, OMIT_IF_EMPTY] = None
@@ -252,7 +251,7 @@ class SubmitRequest(WitnessReport):
     telemetry: Annotated[Telemetry | None, OMIT_IF_EMPTY] = None  # with `completion`
     # The last reply's `awaited_update_id`, if the site has removed that update from its outbox.
     dropped_update_id: Annotated[str, Field(max_length=32), OMIT_IF_EMPTY] = ""
-    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None
 
 
 class UploadPlan(Record):
@@ -279,7 +278,7 @@ class VersionOffer(RoutingReply):
 
     digest: Digest | None = None  # None: the wait ended without a new version
     manifest_json: str | None = None  # None if `digest` is the request's `known_digest`
-    # From protocol version 4, in place of `manifest_json` if `known_digest` is the parent's.
+    # In place of `manifest_json` if `known_digest` is the parent's.
     manifest_delta: Annotated[str, OMIT_IF_EMPTY] = ""
     routing: Routing | None = None  # None: no worker is available
     region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # of those with a worker
@@ -359,12 +358,12 @@ class VersionRequest(WitnessReport):
     poll_seconds: PollSeconds = POLL_SECONDS
     highest_seen: VersionId | None = None
     known_digest: Digest | None = None  # of a manifest that the site has
-    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None
 
 
 class VersionNames(Record):
     numbers: dict[str, int]  # by name
-    # Those that a site should keep private blocks for first. None from a server of 0.3.1.
+    # Those that a site should keep private blocks for first.
     retained_numbers: Annotated[tuple[int, ...] | None, OMIT_IF_EMPTY] = None
 
 

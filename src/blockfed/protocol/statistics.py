@@ -72,6 +72,6 @@ class StatisticsReports(Record):
     blocks: dict[str, BlockForecast]
 
 
-# Served by the coordinator, from feature level 4.
+# Served by the coordinator.
 REPORT_STATISTICS = Call("/v1/statistics", {Role.SITE}, StatisticsReport, Empty)
 GET_STATISTICS = Call("/v1/operator/statistics", {Role.OPERATOR}, Empty, StatisticsReports)

@@ -1,15 +1,34 @@
 """The release and the protocol version of this code. CONTRIBUTING.md has the rules."""
 
+from enum import Enum
+
 from blockfed.protocol.errors import ErrorCode, RequestError
 
-RELEASE = "0.4.1"
+RELEASE = "0.5.0"
 # Raised by each release that adds a field, a code or an endpoint.
-PROTOCOL_VERSION = 5
-MIN_PROTOCOL_VERSION = 3  # of release 0.3.1, the oldest that this one works with
+PROTOCOL_VERSION = 6
+MIN_PROTOCOL_VERSION = 5  # of release 0.4.1, the oldest that this one works with
 
 # The release that sends no version, and what stands for its versions.
 UNVERSIONED_RELEASE = "0.1.0"
 UNVERSIONED_PROTOCOL = 0
+
+
+class Feature(Enum):
+    """A capability that needs a feature level above `MIN_PROTOCOL_VERSION`.
+
+    A member is `NAME = (level, description)`. Delete it with its checks when the minimum reaches
+    its level.
+    """
+
+    def __init__(self, level: int, description: str) -> None:
+        self.level = level
+        self.description = description
+
+
+def supports_feature(level: int, feature: Feature) -> bool:
+    """Return whether a cluster's feature `level`, or a peer's protocol version, has `feature`."""
+    return level >= feature.level
 
 
 def check_protocol_version(

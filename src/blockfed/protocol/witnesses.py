@@ -63,7 +63,7 @@ class WitnessReport(Record):
 
 
 class WitnessReply(Record):
-    # From protocol version 5: a site has recently asked this replica for a relay.
+    # A site has recently asked this replica for a relay.
     is_relaying: Annotated[bool, OMIT_IF_EMPTY] = False
 
 

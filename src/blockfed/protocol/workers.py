@@ -38,7 +38,7 @@ class WorkerInfo(Record):
     credential_id: str = ""  # set by the coordinator, from the certificate that registered it
     release: str = UNVERSIONED_RELEASE  # likewise, from that request
     protocol_version: int = UNVERSIONED_PROTOCOL
-    # From feature level 4. A subgroup divides a region's workers into several placements.
+    # A subgroup divides a region's workers into several placements.
     region: Annotated[Name | None, OMIT_IF_NONE] = None
     subgroup: Annotated[Name | None, OMIT_IF_NONE] = None
 
@@ -65,7 +65,7 @@ class Reconcile(Command):
     is_needed: bool  # False: a draining worker may exit
     attestation: Attestation
     is_closing: bool = False  # throttle readers
-    # For a worker with protocol version 5, after a restore or an accepted loss: the ID of the list
+    # After a restore or an accepted loss: the ID of the list
     # of the sites' and named operators' credentials. The list is sent until it reports that ID.
     reader_list_id: Annotated[SequenceId | None, OMIT_IF_NONE] = None
     reader_credentials: Annotated[tuple[str, ...] | None, OMIT_IF_NONE] = None
@@ -125,7 +125,7 @@ class Prepare(ShardCommand):
     upload_ids: tuple[SequenceId, ...]
     # For each upload: the worker's chunks that count elsewhere, and others' that count at it.
     delegated_indexes: Annotated[tuple[tuple[int, ...], ...], OMIT_IF_EMPTY] = ()
-    # For each upload, from feature level 4: the probable factor on its example counts. Only a hint.
+    # For each upload: the probable factor on its example counts. Only a hint.
     weight_factors: Annotated[tuple[float, ...], OMIT_IF_EMPTY] = ()
 
 
@@ -201,7 +201,7 @@ class Finalize(ShardCommand):
     step_encoding: Encoding | None = None  # of the parameters; None: the schema's
     unmasking: Annotated[Unmasking | None, OMIT_IF_EMPTY] = None
     optimizers: Annotated[dict[str, OptimizerSettings], OMIT_IF_EMPTY] = {}  # as in `Settings`
-    # From feature level 4: the owned chunks that this worker finalizes. None: all.
+    # The owned chunks that this worker finalizes. None: all.
     root_indexes: Annotated[tuple[int, ...] | None, OMIT_IF_NONE] = None
     remote_sums: Annotated[tuple[RemoteSums, ...], OMIT_IF_EMPTY] = ()
 
@@ -221,7 +221,7 @@ class Distribute(ShardCommand):
 
 
 class MeasureAgreement(Command):
-    """From feature level 4. See journal/agreement.md."""
+    """See journal/agreement.md."""
 
     update_ids: dict[str, str]  # of one version, by site
 

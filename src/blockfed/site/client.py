@@ -412,11 +412,8 @@ class Client(SiteReader):
         return self.run_coroutine(prepare_and_send(), timeout)
 
     def _find_foreign_base(self, base_numbers: range, timeout: float | None) -> int | None:
-        async def find_base() -> int | None:
-            level = (await self._site.get_profile()).feature_level
-            return await find_foreign_base(self.directory, self._leader, level, base_numbers)
-
-        return self.run_coroutine(find_base(), timeout)
+        coroutine = find_foreign_base(self.directory, self._leader, base_numbers)
+        return self.run_coroutine(coroutine, timeout)
 
     def _persist_during_exit(self) -> None:
         if has_last_hook_run.is_set():

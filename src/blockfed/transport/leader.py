@@ -164,9 +164,6 @@ class LeaderClient:
                 try:
                     reply = await self._call_replica(address, endpoint, request, timeout)
                 except RequestError as error:
-                    if accepted_request := _remove_script_digest(request, error):
-                        request = accepted_request
-                        continue
                     if error.is_permanent:
                         raise
                     self._record_error(address, error)
@@ -258,16 +255,3 @@ class LeaderClient:
 
     def _is_relayed(self, name: str | None) -> bool:
         return get_monotonic_time() < self._relayed_until.get(name or "", -math.inf)
-
-
-def _remove_script_digest(request: Request, error: RequestError) -> Request | None:
-    """A restore may return to release 0.3.1 after an update's encoding. Its ID omits the digest."""
-    if (
-        isinstance(request, SubmitRequest | PersistRequest)
-        and request.declaration.script_digest
-        and error.code is ErrorCode.BAD_REQUEST
-        and "declaration.script_digest: unknown key" in error.detail
-    ):
-        declaration = request.declaration.replace(script_digest=None)
-        return cast(Request, request.replace(declaration=declaration))
-    return None

@@ -13,7 +13,6 @@ from blockfed.concurrency import cancel_tasks, get_monotonic_time, run_all
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.regions import (
     MAX_REGION_COUNT,
-    REGION_FEATURE_LEVEL,
     RegionChoice,
     RegionInfo,
     RegionList,
@@ -41,7 +40,6 @@ class RegionSelector:
         self.get_allowed_names: Callable[[], tuple[str, ...] | None] = lambda: None
         self._network = network
         self._list_regions = list_regions
-        self._is_supported = False
         self._offered_names: Collection[str] = ()
         self._probed_names: set[str] = set()
         self._unreachable_names: set[str] = set()  # that the leader may still reach
@@ -50,7 +48,6 @@ class RegionSelector:
 
     def record_reply(self, reply: SiteProfile | VersionOffer) -> None:
         if isinstance(reply, SiteProfile) or reply.digest:  # else a poll has ended without news
-            self._is_supported = reply.feature_level >= REGION_FEATURE_LEVEL
             self._offered_names = reply.region_names
 
     def list_preferred_names(self) -> list[str]:
@@ -80,7 +77,7 @@ class RegionSelector:
                 first_names += [name for name in preferred_names if name not in allowed_names]
                 allowed_names = None
             preferred_names = first_names
-        if not self._is_supported or (allowed_names is None and not preferred_names):
+        if allowed_names is None and not preferred_names:
             return None
         return RegionChoice(
             preferred=tuple(preferred_names[:MAX_REGION_COUNT]), allowed=allowed_names
@@ -94,8 +91,7 @@ class RegionSelector:
         """Return whether the federation has one of the regions `names`, even if it is lost."""
         if {*self._offered_names, *self.regions}.intersection(names):
             return True
-        if self._is_supported:
-            await self._fetch_regions()
+        await self._fetch_regions()
         return not self.regions.keys().isdisjoint(names)
 
     async def fetch_server_regions(self) -> tuple[str | None, ...]:

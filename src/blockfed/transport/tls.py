@@ -50,7 +50,7 @@ def get_wildcard_name(node: str) -> str:
 
 
 def build_subject(peer: Peer) -> x509.Name:
-    """Release 0.3.1 refuses a fourth attribute, so it cannot ignore the limits in `peer.access`."""
+    """The limits in `peer.access` are a fourth attribute."""
     limits = [peer.access.model_dump_json()] if peer.access else []
     return x509.Name(
         [

@@ -143,8 +143,12 @@ def test_unmasked_update_stays_in_the_outbox_beside_an_excluded_region(cluster, 
 
 @pytest.mark.parametrize(
     ("server_regions", "cause"),
-    [(("eu", "us", "asia"), "servers in 'asia'"), (("eu", None), "without a known"), ((), "older")],
-    ids=["excluded region", "server without a region", "leader of 0.4.0"],
+    [
+        (("eu", "us", "asia"), "servers in 'asia'"),
+        (("eu", None), "without a known"),
+        ((), "without a known"),
+    ],
+    ids=["excluded region", "server without a region", "no servers"],
 )
 def test_servers_are_checked_again_before_the_first_chunk(
     site, uploads, monkeypatch, server_regions, cause

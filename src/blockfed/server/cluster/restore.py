@@ -150,14 +150,12 @@ def restore_backup(
             record = build_successor(record, latest.number, ())
             draft.records.commit_record(record)
         draft.records.sync_records()
-        draft.records.exclude_older_releases(state.feature_level)
         blocks = federation.layout.select_extensions(record.manifest.extensions).schema.blocks
         state = state.replace(
             latest=record.id,
             settings=state.settings.remove_unknown_names(blocks),
             grant_key=generate_grant_key(),
             min_base_version=record.manifest.number,
-            voided_sites=(),
             oldest_recent_version=record.manifest.number,
             leases={},
         )

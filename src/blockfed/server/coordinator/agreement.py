@@ -42,8 +42,9 @@ async def measure_agreement(context: LeaderContext) -> NoReturn:
         while (record := store.round.parent).manifest.number < number:
             await context.version_signal.wait()
         number = record.manifest.number + 1
-        is_supported = store.state.feature_level >= 4 and not context.federation.secure_aggregation
-        if is_supported and (update_count := len(record.ledger.updates)):
+        if not context.federation.secure_aggregation and (
+            update_count := len(record.ledger.updates)
+        ):
             await context.version_signal.wait(DELAY_SECONDS_PER_UPDATE * update_count)
             await record_cosines(store, record, await _collect_cosines(context, record))
 

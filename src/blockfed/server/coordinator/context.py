@@ -374,7 +374,7 @@ class LeaderContext(LeaderTerm):
         group = self.groups[worker.group_name]
         member = group.pool.members.get(worker.worker_id)
         report = member.report if member else None
-        list_id, credential_ids = self._reader_list.build_fields(worker.protocol_version, report)
+        list_id, credential_ids = self._reader_list.build_fields(report)
         return Reconcile.model_construct(  # validating every upload ID for every worker is slow
             sequence_id=self.issue_sequence_id(),
             worker_id=worker.worker_id,

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Collection
 from functools import partial
 from typing import NoReturn
 
@@ -28,10 +27,7 @@ FEATURE_LEVEL_COMMAND = "feature-level raise"  # in the audit log, from which a 
 logger = logging.getLogger(__name__)
 
 
-async def maintain_feature_level(
-    context: LeaderContext, refused_workers: Collection[WorkerInfo]
-) -> NoReturn:
-    """`refused_workers` is a view of those that cannot register before the level rises."""
+async def maintain_feature_level(context: LeaderContext) -> NoReturn:
     # By node. One that is down counts with its last version, until it is revoked.
     workers = _index_oldest_processes(context.state_store.list_placed_workers())
     old_workers = await _read_old_workers(context)
@@ -43,9 +39,7 @@ async def maintain_feature_level(
         statuses = await get_replica_statuses(context.network, context.replicas)
         versions = {name: s.protocol_version if s else level for name, s in statuses.items()}
         revoked_ids = await _list_retired_ids(context)
-        workers |= _index_oldest_processes(
-            [*refused_workers, *(member.info for member in context.list_members())]
-        )
+        workers |= _index_oldest_processes([member.info for member in context.list_members()])
         versions |= {  # an earlier leader has lost it, so its version is unknown
             name: level
             for name, worker in context.observations.lost_workers.items()

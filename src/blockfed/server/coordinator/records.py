@@ -39,7 +39,13 @@ from blockfed.protocol.operators import OperatorRecord
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME, RegionChoice
 from blockfed.protocol.sites import Declaration, Refusal, SequenceId
 from blockfed.protocol.study import SiteError
-from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION, RELEASE
+from blockfed.protocol.versioning import (
+    MIN_PROTOCOL_VERSION,
+    PROTOCOL_VERSION,
+    RELEASE,
+    Feature,
+    supports_feature,
+)
 
 STATE_KEY = "state"  # ClusterState
 PLACEMENT_KEY = "placement"  # Placement, of the default group
@@ -51,8 +57,8 @@ SITE_PREFIX = "sites/"  # + name: SiteRecord
 REFUSAL_PREFIX = "refusals/"  # + site/update ID: RefusalRecord
 ACTION_PREFIX = "actions/"  # + round number/sequence: Action
 EVALUATION_PREFIX = "evaluations/"  # + round number/site/version number/index: EvaluationReport
-ACCEPTANCE_PREFIX = "acceptances/"  # + site, and from feature level 4 "/" + base: Acceptance
-FURTHER_ACCEPTANCE_PREFIX = "further-acceptances/"  # + site/base: Acceptance, at feature level 3
+ACCEPTANCE_PREFIX = "acceptances/"  # + site/base, or up to 0.4.1 also + site: Acceptance
+FURTHER_ACCEPTANCE_PREFIX = "further-acceptances/"  # + site/base: Acceptance, up to 0.4.1
 MULTIPLIER_PREFIX = "multipliers/"  # + site: MultiplierHistory
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
 BUDGET_PREFIX = "budgets/"  # + site, and "/" + index for each further page: Charges
@@ -74,22 +80,22 @@ class BatchRecord(Record):
     batch_id: SequenceId
     updates: tuple[AcceptedUpdate, ...] = ()
     refused_norms: dict[str, dict[str, float]] = {}  # unused; releases up to 0.3.1 stored it
-    # Those with valid values, which are samples for the guard. From feature level 4.
+    # Those with valid values, which are samples for the guard.
     refused_updates: Annotated[tuple[AcceptedUpdate, ...], OMIT_IF_EMPTY] = ()
-    checksums: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # by site; from feature level 3
-    credential_ids: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}  # by site; from feature level 4
+    checksums: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # by site
+    credential_ids: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}  # by site
     envelopes: Annotated[dict[str, Envelope], OMIT_IF_EMPTY] = {}  # by site
-    # From feature level 4: the group that folded `updates`, and the restrictions by site.
+    # The group that folded `updates`, and the restrictions by site.
     group_name: Annotated[str, OMIT_IF_EMPTY] = DEFAULT_GROUP_NAME
     allowed_regions: Annotated[dict[str, tuple[str, ...]], OMIT_IF_EMPTY] = {}
     # A record with one of these fields has no updates: it seals or voids the earlier ones.
     sealed_sections: Annotated[tuple[SectionId, ...], OMIT_IF_EMPTY] = ()
     discards_accumulators: Annotated[bool, OMIT_IF_EMPTY] = False
-    # From feature level 4: the groups that `discards_accumulators` applies to. Empty: all.
+    # The groups that `discards_accumulators` applies to. Empty: all.
     voided_groups: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
-    # From feature level 5: the Unix time of `discards_accumulators` in a sealed round.
+    # The Unix time of `discards_accumulators` in a sealed round.
     voided_at: Annotated[float | None, OMIT_IF_EMPTY] = None
-    # From feature level 4, without updates: the earlier ones' sums may have crossed regions.
+    # Without updates: the earlier ones' sums may have crossed regions.
     starts_reduction: Annotated[bool, OMIT_IF_EMPTY] = False
 
 
@@ -119,7 +125,7 @@ class PersistedUpdate(Record):
     declaration: Declaration
     persisted_id: SequenceId  # names the workers' files
     checksum: int | None = None  # None: the site is still sending
-    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None  # from feature level 4
+    regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None
     group_name: Annotated[str, OMIT_IF_EMPTY] = DEFAULT_GROUP_NAME  # of the workers with the files
 
     @property
@@ -150,7 +156,7 @@ class ClusterState(_StateHeader):
     settings: Settings
     grant_key: str
     is_paused: bool = False
-    # These four need feature level 4. A round closes early to give the latest version this reason.
+    # A round closes early to give the latest version this reason.
     finish_reason: Annotated[str | None, OMIT_IF_EMPTY] = None
     resumed_number: Annotated[int, OMIT_IF_EMPTY] = 0  # the latest version at `study resume`
     started_at: Annotated[float | None, OMIT_IF_EMPTY] = None  # Unix time, for `max_hours`
@@ -159,18 +165,18 @@ class ClusterState(_StateHeader):
     # By upload encoding that the operator has removed: the latest version at that time.
     removed_encodings: Annotated[dict[Encoding, int], OMIT_IF_EMPTY] = {}
     lost_versions: tuple[tuple[int, int], ...] = ()  # first and last numbers that may be lost
-    # From feature level 4: `accept-loss` alone set `lost_versions`, without an earlier restore.
+    # `accept-loss` alone set `lost_versions`, without an earlier restore.
     has_only_accepted_losses: Annotated[bool, OMIT_IF_EMPTY] = False
-    voided_sites: tuple[str, ...] = ()  # below feature level 4; only release 0.3.1 reads it
+    voided_sites: tuple[str, ...] = ()  # unused; releases up to 0.4.1 stored it
     revoked_credentials: tuple[str, ...] = ()  # credential IDs, and the IDs of replaced keys
     # By the ID of a replaced key: its successor's ID, and the Unix time when it expires anyway.
     key_replacements: dict[str, tuple[str, int]] = {}
     announcement: Annotated[Announcement, Field(exclude_if=lambda a: not a.digest)] = Announcement()
-    # From feature level 4, by replica name: the region that it last reported.
+    # By replica name: the region that it last reported.
     replica_regions: Annotated[dict[str, str], OMIT_IF_EMPTY] = {}
-    # From feature level 5, by the address of a worker with a region: its group and credential ID.
+    # By the address of a worker with a region: its group and credential ID.
     worker_groups: Annotated[dict[str, tuple[str, str]], OMIT_IF_EMPTY] = {}
-    operators: Annotated[dict[str, OperatorRecord], OMIT_IF_EMPTY] = {}  # from feature level 4
+    operators: Annotated[dict[str, OperatorRecord], OMIT_IF_EMPTY] = {}
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
     versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count
@@ -179,12 +185,10 @@ class ClusterState(_StateHeader):
     pinned_versions: tuple[int, ...] = ()
     version_names: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}
     best_versions: tuple[int, ...] = ()
-    rollbacks: Annotated[RollbackIndex | None, OMIT_IF_EMPTY] = None  # from feature level 4
-    evaluation_changes: Annotated[EvaluationChanges, OMIT_IF_EMPTY] = (
-        EvaluationChanges()
-    )  # likewise
+    rollbacks: Annotated[RollbackIndex | None, OMIT_IF_EMPTY] = None
+    evaluation_changes: Annotated[EvaluationChanges, OMIT_IF_EMPTY] = EvaluationChanges()
     has_initial_version: bool = False  # False also if release 0.1.0 has deleted it
-    has_recent_evaluations: bool = False  # only releases up to 0.3.0 use it
+    has_recent_evaluations: bool = False  # unused; releases up to 0.3.0 stored it
     leases: dict[str, Lease] = {}  # by role/name/lease ID, the last renewed last
 
     @classmethod
@@ -221,11 +225,14 @@ class ClusterState(_StateHeader):
         """The default needs no check of the nodes, because this release refuses all older ones."""
         return self.replace(feature_level=max(self.feature_level, level))
 
-    def require_feature_level(self, level: int, feature: str) -> None:
-        if self.feature_level < level:
+    def supports_feature(self, feature: Feature) -> bool:
+        return supports_feature(self.feature_level, feature)
+
+    def require_feature(self, feature: Feature) -> None:
+        if not self.supports_feature(feature):
             detail = (
-                f"{feature} needs feature level {level}, and the cluster has {self.feature_level}; "
-                "upgrade every server first"
+                f"{feature.description} needs feature level {feature.level}, and the cluster has "
+                f"{self.feature_level}; upgrade every server first"
             )
             raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
@@ -281,7 +288,7 @@ class ClusterState(_StateHeader):
     def mark_accepted_loss(self, highest_number: int) -> Self:
         """Return `mark_lost_versions(highest_number)` for `accept-loss`, which is no restore."""
         return self.mark_lost_versions(highest_number).replace(
-            has_only_accepted_losses=self.feature_level >= 4 and not self.may_be_restored
+            has_only_accepted_losses=not self.may_be_restored
         )
 
     def mark_lost_versions(self, highest_number: int) -> Self:
@@ -327,10 +334,9 @@ class ClusterState(_StateHeader):
         return self.replace(
             latest=version,
             finish_reason=(is_round and manifest.finish_reason) or self.finish_reason,
-            started_at=self.started_at or (now if self.feature_level >= 4 else None),
+            started_at=self.started_at or now,
             deadline=now - overdue_seconds + rounds.duration_seconds,
             min_base_version=version.number if is_rollback else self.min_base_version,
-            voided_sites=(),
             pinned_versions=(*self.pinned_versions, *new_pins),
             peak_staleness=max(self.peak_staleness, rounds.max_staleness),
             daily_versions=new_days | self.daily_versions,

@@ -15,7 +15,6 @@ import contextlib
 import logging
 import time
 from collections.abc import Awaitable, Callable, Sequence
-from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
@@ -116,7 +115,6 @@ class Coordinator:
         self._acceptance: tuple[Peer, int, float] | None = None  # with its monotonic time
         self._term_started = Signal()
         # By process: those whose region waits for the feature level, which they must help raise.
-        self._refused_workers: dict[Address, workers.WorkerInfo] = {}
         self._revoked_nodes = RevokedNodeCache()
         self._has_term_started = True  # the last one that this replica acquired
 
@@ -153,8 +151,7 @@ class Coordinator:
         self.add_route(router, GET_AGREEMENT, api.agreement.get_agreement)
         self.add_route(router, MERGE_CHARGES, api.budget.merge_charges)
         self.add_route(router, leases.SET_LEASE, api.leases.set_lease)
-        register_worker = partial(_register_worker, self._refused_workers)
-        self.add_route(router, workers.REGISTER_WORKER, register_worker)
+        self.add_route(router, workers.REGISTER_WORKER, _register_worker)
         self.add_route(router, operators.ADD_OPERATOR, api.named_operators.add_operator)
         self.add_route(router, operators.LIST_OPERATORS, api.named_operators.list_operators)
         self.add_route(router, operators.GET_STATUS, api.status.get_status)
@@ -265,7 +262,6 @@ class Coordinator:
                 await self.election.resign_leadership(successor)
 
     async def _run_term(self, leadership: Leadership) -> NoReturn:
-        self._refused_workers.clear()
         value = await self._store.get(STATE_KEY)
         state = ClusterState.decode(value) if value else await self._bootstrap_state(leadership)
         layout = self._federation.layout
@@ -302,7 +298,7 @@ class Coordinator:
         await run_until_first(
             RoundScheduler(self.context).run(),
             guard.detect_loss(),
-            maintain_feature_level(self.context, self._refused_workers.values()),
+            maintain_feature_level(self.context),
             *(send_mask_revocations(self._network, state_store, node) for node in mask_nodes),
             state_store.write_observations(),
             state_store.complete_comparisons(),
@@ -411,7 +407,6 @@ def _admit_release(context: LeaderContext, peer: Peer) -> None:
 
 
 async def _register_worker(
-    refused_workers: dict[Address, workers.WorkerInfo],
     context: LeaderContext,
     peer: Peer,
     worker: workers.WorkerInfo,
@@ -423,10 +418,6 @@ async def _register_worker(
         release=peer.release,
         protocol_version=peer.protocol_version,
     )
-    if worker.group_name:
-        refused_workers[worker.address] = worker
-        context.state_store.state.require_feature_level(4, "a worker's region")
-    refused_workers.pop(worker.address, None)
     await api.membership.revoke_previous_keys(context, peer)
     context.ensure_group(worker).pool.register_workers([worker])
     return Empty()

@@ -29,14 +29,13 @@ async def discard_accumulators(
     state_store, updates = context.state_store, dict(context.updates.folded)
     if state_store.round.last_batch_ids.keys().isdisjoint(group_names):
         return
-    is_partial = any(context.groups)  # a group with a name implies feature level 4
+    is_partial = any(context.groups)
     scope = f" in group {format_names(group_names)}" if is_partial else ""
     logger.warning("voiding round %d%s: %s", state_store.round.number, scope, cause)
-    has_time = state_store.round.is_sealed and state_store.state.feature_level >= 5
     void = BatchRecord(
         batch_id=context.issue_sequence_id(),
         discards_accumulators=True,
-        voided_at=time.time() if has_time else None,
+        voided_at=time.time() if state_store.round.is_sealed else None,
         voided_groups=tuple(sorted(group_names)) if is_partial else (),
     )
     refusals = {(site, updates[site].update_id): r for site, r in refusals_by_site.items()}

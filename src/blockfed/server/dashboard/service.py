@@ -9,7 +9,7 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.model.evaluation import Summaries
 from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, DashboardView, SiteFilter
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION, GET_EVALUATION_OVERVIEW, EvaluationOverview
+from blockfed.protocol.evaluation import GET_EVALUATION, GET_EVALUATION_OVERVIEW
 from blockfed.protocol.operators import GET_STATUS, VersionNumber
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply
 from blockfed.server.coordinator.replica_status import get_replica_statuses
@@ -45,9 +45,7 @@ class DashboardService:
         if self._overview is None or get_monotonic_time() >= self._expires_at:
             status = await self._call_leader(GET_STATUS)
             activities = await self._call_leader(GET_SITE_ACTIVITY)
-            overview = EvaluationOverview()
-            if status.feature_level >= 4:
-                overview = await self._call_leader(GET_EVALUATION_OVERVIEW)
+            overview = await self._call_leader(GET_EVALUATION_OVERVIEW)
             summaries = await self._sampler.list_summaries()
             numbers = (n for n in (0, *(s.number for s in summaries)) if n <= status.latest.number)
             old_means = await self._old_results.read_summaries(

@@ -244,7 +244,6 @@ class PeerGroup:
         """Return the admission, and the identity of the peer that has proven a quorum.
 
         A divergent member asks only the peers that have recorded its fork and its highest version.
-        A peer of release 0.3.0 lacks `REPORT_FORK`, and would admit it without an accepted loss.
         """
         names = self._addresses.keys() - self.divergent_names
         if self.is_divergent:

@@ -10,7 +10,7 @@ from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS
 from blockfed.model.version import VersionRecord
 from blockfed.operator.operator import Operator
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION_OVERVIEW, EvaluationOverview
+from blockfed.protocol.evaluation import GET_EVALUATION_OVERVIEW
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.rpc import Empty
 
@@ -90,9 +90,8 @@ class SeriesReader:
 
     def _read_evaluations(self, status: ClusterStatus) -> None:
         """Ask the leader, because a ledger's means lack later revocations and exclusions."""
-        operator, timeout, overview = self._operator, self._timeout, EvaluationOverview()
-        if status.feature_level >= 4:
-            overview = operator.call(GET_EVALUATION_OVERVIEW, Empty(), timeout)
+        operator, timeout = self._operator, self._timeout
+        overview = operator.call(GET_EVALUATION_OVERVIEW, Empty(), timeout)
         if overview.revision != self._revision:
             self._revision, self._final_numbers = overview.revision, set()
         recent_numbers = range(status.latest.number + 1)[-MAX_REPORT_DELAY_ROUNDS:]
@@ -106,7 +105,7 @@ class SeriesReader:
                 for name, s in summaries.items()
             }
             if means != self._means.get(number, {}):
-                if self._by_site and summaries and is_open and status.feature_level >= 4:
+                if self._by_site and summaries and is_open:
                     self._read_site_results(number)
                 self._add_means(number, means)
             if not (is_open or number in overview.summaries):

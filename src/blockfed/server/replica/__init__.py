@@ -3,10 +3,10 @@
 A replica's data directory has:
 
 - `chunks/DIGEST`: One chunk or step
-- `chunks/ID.pack`: From feature level 4: about 16 MiB of steps, and of chunks below 64 KiB
+- `chunks/ID.pack`: About 16 MiB of steps, and of chunks below 64 KiB
 - `versions/NUMBER-DIGEST.jsonl`: The manifest and the ledger, one line each; `.gz` if old and
   large. An empty file marks a lost record.
-- `candidates/`: The same, voted for and not yet seen committed. From feature level 5 also an
+- `candidates/`: The same, voted for and not yet seen committed. Also an
   empty directory, at which older releases exit.
 - `actions.json`, `budgets.json`, `charges.json`, `evaluations.json`, `retained-versions.json`,
   `statistics.json`:

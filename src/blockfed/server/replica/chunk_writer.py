@@ -110,7 +110,7 @@ class ChunkWriter:
 
 @contextlib.asynccontextmanager
 async def open_chunk_writer(
-    chunks: ChunkStore, uses_packs: bool, max_batch_count: int = MAX_PARALLEL_BATCHES
+    chunks: ChunkStore, max_batch_count: int = MAX_PARALLEL_BATCHES, *, uses_packs: bool = True
 ) -> AsyncIterator[ChunkWriter]:
     """The results of the jobs are durable once the block has ended."""
     writer = ChunkWriter(chunks, uses_packs, max_batch_count)

@@ -52,7 +52,9 @@ class FrozenBaseStore:
 
     async def _repair_chunks(self) -> None:
         if missing := await self._read_unverified_chunks():
-            async with open_chunk_writer(self._chunks, False, MAX_PARALLEL_CHUNKS) as writer:
+            async with open_chunk_writer(
+                self._chunks, MAX_PARALLEL_CHUNKS, uses_packs=False
+            ) as writer:
                 await download_payloads(self._downloader, writer, dict.fromkeys(missing))
             if missing := await self._read_unverified_chunks():
                 raise OSError(errno.EIO, f"chunk {min(missing)} is damaged again after its repair")
@@ -71,7 +73,7 @@ class FrozenBaseStore:
                 self._unverified.discard(digest)
             return ()
 
-        async with open_chunk_writer(self._chunks, False, MAX_PARALLEL_CHUNKS) as writer:
+        async with open_chunk_writer(self._chunks, MAX_PARALLEL_CHUNKS, uses_packs=False) as writer:
             for digest in sorted(self._unverified):
                 await writer.start_job(partial(read_chunk, digest), self._chunk_bytes)
         return sorted(self._unverified)

@@ -30,7 +30,6 @@ UNKNOWN_DIGEST = "0" * 64  # of a version whose record is lost, together with it
 # Releases up to 0.4.0 exit at their start, because they cannot unlink a directory with this suffix.
 # Those before 0.3.1 would otherwise delete every pack before they learn the feature level.
 RELEASE_MARKER_NAME = f"feature-level-5-needs-blockfed-0.4.1-or-later{TEMPORARY_SUFFIX}"
-RELEASE_MARKER_LEVEL = 5
 
 logger = logging.getLogger(__name__)
 
@@ -42,18 +41,15 @@ class RecordStore:
         self._committed_directory = data_directory / "versions"
         self._candidate_directory = data_directory / "candidates"
         self._unreadable_digests: set[Digest] = set()
-        for directory in (
-            () if is_read_only else (self._committed_directory, self._candidate_directory)
-        ):
+        if is_read_only:
+            return
+        for directory in (self._committed_directory, self._candidate_directory):
             create_directory(directory)
             for path in directory.glob(f"*{TEMPORARY_SUFFIX}"):
                 if path.name != RELEASE_MARKER_NAME:
                     path.unlink()
             sync_directory(directory)  # a killed process may have left renames that are not durable
-
-    def exclude_older_releases(self, feature_level: int) -> None:
-        """Keep the releases that `feature_level` excludes from opening this data directory."""
-        if feature_level >= RELEASE_MARKER_LEVEL:
+        with contextlib.suppress(OSError):  # a full disk must not prevent the deletions
             create_directory(self._candidate_directory / RELEASE_MARKER_NAME)
 
     def list_committed_versions(self) -> list[VersionId]:

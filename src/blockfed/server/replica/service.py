@@ -102,7 +102,6 @@ class Replica:
         self._vote_job: _VoteJob | None = None
         self._checked_vote_job: _VoteJob | None = None
         self._is_registered = False
-        self._marked_feature_level = 0
         self._is_maintenance_due = False
         self._changed = Signal()
 
@@ -185,12 +184,10 @@ class Replica:
                 state = ClusterState.decode(value) if value else None
                 self._state_read_at = get_monotonic_time()
                 old_numbers, numbers = (s and s.retained_versions for s in (self.state, state))
-                old_level, level = (s and s.feature_level for s in (self.state, state))
-                if (numbers, level) != (old_numbers, old_level) or not self._is_registered:
+                if numbers != old_numbers or not self._is_registered:
                     self._request_maintenance()
                 self.state, self._is_registered = state, True
                 self._version_before_read = known_version
-                self._version_store.feature_level = state.feature_level if state else 0
                 regions = state.replica_regions.items() if state else ()
                 self._downloader.local_replica_names = [n for n, r in regions if r == self.region]
                 if state and state.lost_versions:
@@ -265,7 +262,6 @@ class Replica:
         self._alerts.pop("synchronize", None)
         if state:
             await self._check_state_not_outdated(state)
-            await self._exclude_older_releases(state.feature_level)
             await self._charges.copy_charges(state.latest.number)
             await self._retention.record_versions(state.retained_versions)
             vote_job = self._vote_job
@@ -286,12 +282,6 @@ class Replica:
                 self._alerts.pop("vote", None)  # the declined version has been copied since
         self._is_caught_up = True
         self._changed.notify()
-
-    async def _exclude_older_releases(self, feature_level: int) -> None:
-        if feature_level > self._marked_feature_level:
-            with contextlib.suppress(OSError):  # a full disk must not prevent the deletions
-                await asyncio.to_thread(self._records.exclude_older_releases, feature_level)
-                self._marked_feature_level = feature_level
 
     async def _check_state_not_outdated(self, state: ClusterState) -> None:
         """Raise if this disk has versions that etcd has lost, so that they are not deleted."""

@@ -106,7 +106,6 @@ class VersionCopy:
     downloader: ChunkDownloader
     revisions: Collection[ChunkRevision]  # with distinct digests
     routing: Routing | None  # None: the peers send everything
-    uses_packs: bool  # otherwise every revision is a snapshot in its own file
     # A commit waits, so snapshots are deferred, and the stored revisions are read from the disk.
     is_final_vote: bool
     _check: DiskCheck = field(default_factory=DiskCheck, init=False)
@@ -116,7 +115,7 @@ class VersionCopy:
     async def store_revisions(self) -> None:
         """Return once this disk durably rebuilds every revision."""
         stored, rebuilds, downloads = await asyncio.to_thread(self._plan_transfers)
-        async with open_chunk_writer(self.chunks, self.uses_packs) as writer:
+        async with open_chunk_writer(self.chunks) as writer:
             await run_all(
                 [
                     self._download_steps(writer, rebuilds),
@@ -126,7 +125,7 @@ class VersionCopy:
             )
         attempted = (*stored, *(rebuild.revision for rebuild in rebuilds))
         if failed := [r for r in attempted if r.digest not in self._intact_digests]:
-            async with open_chunk_writer(self.chunks, self.uses_packs) as writer:
+            async with open_chunk_writer(self.chunks) as writer:
                 await self._download_snapshots(writer, failed)
 
     def _plan_transfers(self) -> tuple[list[ChunkRevision], list[_Rebuild], list[ChunkRevision]]:
@@ -153,7 +152,6 @@ class VersionCopy:
             writes_snapshot = step_count > revision.snapshot_period  # the last one is overdue
         else:
             writes_snapshot = revision.is_snapshot_due(step_count)
-        writes_snapshot |= not self.uses_packs
         if is_exact and writes_snapshot and self.routing is None:
             return None  # a peer would read two chunks to recompute the step
         return _Rebuild(revision, steps, writes_snapshot)

@@ -38,7 +38,6 @@ from blockfed.server.replica.version_copy import (
 )
 from blockfed.transport.download import ChunkDownloader
 
-PACK_FEATURE_LEVEL = 4  # below it, a replica may return to a release that cannot read packs
 MAX_PARALLEL_SNAPSHOTS = 4  # which leaves threads for a vote
 RESERVATION_SECONDS = 6 * 3600  # for an operator to upload new blocks and commit them
 
@@ -73,7 +72,6 @@ class VersionStore:
         downloader: ChunkDownloader,
     ) -> None:
         self.stored_version: int | None = None  # the latest whose chunks are all on this disk
-        self.feature_level = 0  # of the cluster, once it is known
         self._stored_numbers: set[int] = set()  # the retained and voted versions that are whole
         self._layout = layout
         self._frozen_digests = layout.schema.frozen_digests
@@ -96,10 +94,6 @@ class VersionStore:
         # Each version whose due snapshots are written, and whether it was archived by then.
         self._snapshotted_versions: set[tuple[int, bool]] = set()
         self._compacted_number: int | None = None  # the latest version at the last compaction
-
-    @property
-    def _uses_packs(self) -> bool:
-        return self.feature_level >= PACK_FEATURE_LEVEL
 
     async def reserve_chunks(self, digests: Collection[Digest]) -> None:
         """Keep `digests` for a limited time, although no version has them yet."""
@@ -244,9 +238,7 @@ class VersionStore:
                 yield PackItem(digest, content)
 
         if sizes := await asyncio.to_thread(list_due_sizes):
-            async with open_chunk_writer(
-                self._chunks, self._uses_packs, MAX_PARALLEL_SNAPSHOTS
-            ) as writer:
+            async with open_chunk_writer(self._chunks, MAX_PARALLEL_SNAPSHOTS) as writer:
                 for digest, size in sizes.items():
                     await writer.start_job(partial(read_snapshot, digest), size)
         return bool(sizes)
@@ -315,9 +307,7 @@ class VersionStore:
         """Make the chunks `digests` of `record` durable. Without `routing`, a peer sends them."""
         all_revisions = list_revisions(self._layout, record.manifest)
         revisions = {r.digest: r for r in all_revisions if r.digest in digests}.values()
-        copy = VersionCopy(
-            self._chunks, self._downloader, revisions, routing, self._uses_packs, is_final_vote
-        )
+        copy = VersionCopy(self._chunks, self._downloader, revisions, routing, is_final_vote)
         async with self._collection_lock:
             self._pinned_bases[id(copy)] = {s.base_digest for r in revisions for s in r.steps}
         try:
@@ -332,7 +322,7 @@ class VersionStore:
             return {d: sources[d] for d in sorted(sources) if not self._chunks.find_chain(d)}
 
         if sources and (missing := await asyncio.to_thread(select_missing)):
-            async with open_chunk_writer(self._chunks, self._uses_packs) as writer:
+            async with open_chunk_writer(self._chunks) as writer:
                 with contextlib.suppress(RequestError):
                     await download_payloads(
                         self._downloader, writer, missing, use_replicas=None in missing.values()

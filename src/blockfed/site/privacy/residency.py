@@ -21,10 +21,8 @@ async def check_server_regions(site_directory: Path, selector: RegionSelector) -
     names = await selector.fetch_server_regions()
     if excluded_names := {name for name in names if name and name not in allowed_names}:
         cause = f"the federation has servers in {format_names(excluded_names)}"
-    elif None in names:
+    elif None in names or not names:
         cause = "the federation has a server without a known region"
-    elif not names:
-        cause = "the leader's release is older than 0.4.1, and does not list the servers' regions"
     else:
         return
     raise ConfigurationError(

@@ -21,7 +21,6 @@ from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import (
     FIND_UPDATE,
-    FIND_UPDATE_FEATURE_LEVEL,
     POLL_SECONDS,
     SUBMIT_UPDATE,
     CountedUpdate,
@@ -349,8 +348,6 @@ class UpdateDelivery:
         self, update: PendingUpdate, waits_for_commit: bool = False
     ) -> CountedUpdate:
         """Send only the base's number: the policy may forbid the declaration and its ID."""
-        if (await self._get_profile()).feature_level < FIND_UPDATE_FEATURE_LEVEL:
-            return CountedUpdate()
         request = UpdateLookup(
             base_number=_get_base_number(update), waits_for_commit=waits_for_commit
         )

@@ -7,13 +7,13 @@ import asyncio
 from pathlib import Path
 
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.sites import FIND_UPDATE, FIND_UPDATE_FEATURE_LEVEL, UpdateLookup
+from blockfed.protocol.sites import FIND_UPDATE, UpdateLookup
 from blockfed.site.privacy.egress_log import find_records
 from blockfed.transport.leader import LeaderClient
 
 
 async def find_foreign_base(
-    site_directory: Path, leader: LeaderClient, feature_level: int, base_numbers: range
+    site_directory: Path, leader: LeaderClient, base_numbers: range
 ) -> int | None:
     """Return the highest of `base_numbers` whose counted update is not in the egress log.
 
@@ -21,8 +21,6 @@ async def find_foreign_base(
     """
     records = await asyncio.to_thread(find_records, site_directory, "declaration")
     logged = {(x.base.number, x.update_id) for record in records if (x := record.declaration)}
-    if feature_level < FIND_UPDATE_FEATURE_LEVEL:
-        return min(set(base_numbers[-1:]) - {number for number, _ in logged}, default=None)
     for number in reversed(base_numbers):
         try:
             update = await leader.call(FIND_UPDATE, UpdateLookup(base_number=number))

@@ -376,11 +376,8 @@ class Outbox:
         if not self._list_orphans():
             return
         with hold_file_lock(self._directory / LOCK_FILE_NAME), contextlib.suppress(OSError):
-            paths = self._list_orphans()
-            # A running process of release 0.3.1 locks only the chunks of its update.
-            if not any(map(is_file_locked, paths)):
-                for path in paths:
-                    path.unlink()
+            for path in self._list_orphans():
+                path.unlink()
 
     def _list_orphans(self) -> list[Path]:
         paths = [*self._directory.glob("*.chunks"), *self._fallback_directory.glob("[!.]*")]

@@ -68,7 +68,7 @@ class UpdateBuilder:
         self._metrics = validate_metrics(metrics or {})
         self._step_count = validate_step_count(step_count)
         is_allowed = self._policy_file.policy.allows_telemetry("script_digest")
-        self._script_digest = script_digest if is_allowed and profile.feature_level >= 4 else None
+        self._script_digest = script_digest if is_allowed else None
 
     def compute_content_digest(self, draft: OutboxEntry) -> str:
         """Return a digest that no policy changes. It could confirm a guess, so it is never sent."""

@@ -18,7 +18,6 @@ async def get_agreement(context: LeaderContext, _peer: Peer, _request: Empty) ->
         raise RequestError(ErrorCode.BAD_REQUEST, detail)
     store = context.state_store
     await context.confirm_leadership()
-    store.state.require_feature_level(4, "agreement")
     if not store.agreements.is_loaded:
         raise RequestError(ErrorCode.UNAVAILABLE, "the new leader has not read the agreement yet")
     return AgreementReport(sites=store.agreements.rank_sites(store.sites))

@@ -86,13 +86,9 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         old, state = state.settings, apply_change(context.layout, state, values)
         new = state.settings
         validate_table_statements(context.layout, old, state)
-        if new.hyperparameters:
-            state.require_feature_level(4, "a hyperparameter")
-        if new.stopping != old.stopping:
-            state.require_feature_level(4, "a key of [stopping]")
         if new.encodings and new.encodings != old.encodings:
             is_masked = context.federation.secure_aggregation is not None
-            validate_ternary(new.encodings, state.feature_level, is_masked)
+            validate_ternary(new.encodings, is_masked)
             workers = (member.info for member in context.list_members() if member.report)
             validate_encodings(context.layout, state, workers)
         if unknown := sorted(new.modalities.keys() - known_modalities):

@@ -121,7 +121,6 @@ async def _save_changes(
     term: LeaderTerm, build_changes: Callable[[ClusterState], EvaluationChanges], action: Action
 ) -> Empty:
     def change_state(state: ClusterState) -> ClusterState:
-        state.require_feature_level(4, f"`{action.command}`")
         try:
             return state.replace(evaluation_changes=build_changes(state))
         except ConfigurationError as error:
@@ -177,8 +176,7 @@ async def _record_report(
                 "bytes of evaluations; report again after the next version"
             )
             return build_refusal(RefusalReason.SCHEMA_MISMATCH, detail)
-        feature_level = state_store.state.feature_level
-        await state_store.write_evaluations(_build_reports(site, request, names, feature_level))
+        await state_store.write_evaluations(_build_reports(site, request, names))
     if excess_names := new_names[free_count:]:
         detail = (
             f"a site can report at most {MAX_METRICS_PER_SITE} metric names on a version; "
@@ -205,7 +203,7 @@ def _is_round_full(state_store: StateStore) -> bool:
 
 
 def _build_reports(
-    site: str, request: EvaluationRequest, names: Sequence[str], feature_level: int
+    site: str, request: EvaluationRequest, names: Sequence[str]
 ) -> list[EvaluationReport]:
     """Return a report for each example count, or one for all: each takes a key in etcd."""
     metrics_by_count: dict[int, dict[str, float]] = defaultdict(dict)
@@ -217,7 +215,7 @@ def _build_reports(
         )
         for count, metrics in metrics_by_count.items()
     ]
-    if feature_level < 5 or len(reports) <= MAX_REPORTS_PER_REQUEST:
+    if len(reports) <= MAX_REPORTS_PER_REQUEST:
         return reports
     metrics = {name: request.metrics[name] for name in names}
     counts = {name: request.example_counts[name] for name in names}

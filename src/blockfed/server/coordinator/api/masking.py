@@ -30,7 +30,7 @@ async def get_masking_parameters(context: LeaderContext, peer: Peer, _: Empty) -
         max_delta=config.max_delta,
         max_buffer_value=config.max_buffer_value,
         wide_chunks=context.masking_hints.refresh_wide_chunks(
-            config, capacity, limits.weight_capacity, peer.protocol_version
+            config, capacity, limits.weight_capacity
         ),
     )
 
@@ -43,9 +43,7 @@ async def set_weight_capacity(context: LeaderContext, peer: Peer, request: Capac
     total_limit = (await masks.fetch_limits()).total_weight_limit
 
     def check_change() -> None:
-        if state_store.state.feature_level < 4:
-            detail = "a change of the weight capacity needs feature level 4; upgrade every server"
-        elif capacity < total_limit:
+        if capacity < total_limit:
             detail = (
                 f"weight_capacity={capacity:.15g} is below {total_limit:.15g}, the total of the "
                 "mask service's weight limits"

@@ -82,8 +82,6 @@ async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -
 
     def change_site() -> list[SiteRecord]:
         old_site, state = _get_record(context, request.name), context.state_store.state
-        if request.is_quarantined is not None:
-            state.require_feature_level(4, "a quarantine")
         site = old_site.replace(**changes)
         site = site.record_removals(old_site.modalities, state.latest.number)
         if site.state is SiteState.REVOKED:

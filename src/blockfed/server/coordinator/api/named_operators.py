@@ -22,7 +22,6 @@ async def list_operators(term: LeaderTerm, _peer: Peer, _request: Empty) -> Oper
 
 async def add_operator(term: LeaderTerm, peer: Peer, record: OperatorRecord) -> Empty:
     def add_record(state: ClusterState) -> ClusterState:
-        state.require_feature_level(4, "a named operator")
         records = state.active_operators
         if records.get(record.name) == record:  # a retry
             return state
@@ -49,10 +48,7 @@ async def record_operator_adoption(term: LeaderTerm, peer: Peer, adoption: Adopt
         if record.authority_generation < adoption.authority_generation == announcement.generation:
             changes["authority_generation"] = adoption.authority_generation
         digest = announcement.replicas and announcement.replicas.digest
-        if (
-            state.feature_level >= 5
-            and record.replicas_digest != adoption.replicas_digest == digest
-        ):
+        if record.replicas_digest != adoption.replicas_digest == digest:
             changes["replicas_digest"] = adoption.replicas_digest
         action.arguments.update(changes)
         return state.set_operator(record.replace(**changes)) if changes else state

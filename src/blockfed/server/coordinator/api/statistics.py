@@ -24,7 +24,6 @@ from blockfed.server.metadata.store import StoreUnavailableError
 
 async def report_statistics(term: LeaderTerm, peer: Peer, request: StatisticsReport) -> Empty:
     site, store = await term.get_enrolled_site(peer), term.state_store
-    store.state.require_feature_level(4, "the data check")
     counts = {
         name: n for name, n in request.block_counts.items() if name in store.round.layout.blocks
     }

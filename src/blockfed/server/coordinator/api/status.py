@@ -86,8 +86,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         ],
         "machines": list_region_alerts(regions)
         + list_memory_alerts(context)
-        + _list_machine_alerts(context, replicas, lost_workers, mask_nodes)
-        + _list_mask_release_alerts(state.feature_level, mask_replies),
+        + _list_machine_alerts(context, replicas, lost_workers, mask_nodes),
     }
     return ClusterStatus(
         federation=context.federation.name,
@@ -275,17 +274,6 @@ def _list_capacity_alerts(context: LeaderContext, replies: Iterable[MaskLimits |
         f"the mask service's weight limits total {limits.total_weight_limit:.15g}, above the "
         f"weight capacity of {capacity:.15g}, so blocks can be held; pause the rounds and run "
         f"`blockfed {CAPACITY_COMMAND} {limits.weight_capacity:.15g}`"
-    ]
-
-
-def _list_mask_release_alerts(
-    feature_level: int, replies: dict[str, MaskLimits | str]
-) -> list[str]:
-    """The feature level does not wait for the mask nodes, which another organization runs."""
-    return [
-        f"{name} of the mask service has release 0.4.0 or 0.3.1; have its organization upgrade it"
-        for name, reply in replies.items()
-        if feature_level >= 5 and isinstance(reply, MaskLimits) and reply.release is None
     ]
 
 

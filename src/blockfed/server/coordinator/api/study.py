@@ -30,7 +30,6 @@ async def set_finished(
 
     def change_study(state: ClusterState) -> ClusterState:
         nonlocal is_applied
-        state.require_feature_level(4, f"`{command}`")
         if state.latest != old_state.latest:  # that version may be the result of an earlier attempt
             return state
         spent_budget = find_spent_budget(state, store.round.parent.manifest.round_count)
@@ -60,7 +59,7 @@ async def set_finished(
         )
     return FinishProgress(
         awaited_sites=tuple(store.list_awaited_sites()),
-        accepts_polls=store.state.feature_level >= 5,
+        accepts_polls=True,
     )
 
 
@@ -91,7 +90,6 @@ def _check_still_pending(store: StateStore, request: FinishRequest) -> None:
 
 async def report_error(context: LeaderContext, peer: Peer, request: ErrorReport) -> Empty:
     def add_error(state: ClusterState) -> ClusterState:
-        state.require_feature_level(4, "an error report")
         error = SiteError(
             **dict(request), reported_at=int(time.time()), version_number=state.latest.number
         )

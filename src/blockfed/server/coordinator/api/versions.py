@@ -18,27 +18,15 @@ from blockfed.protocol.sites import (
     VersionOffer,
     VersionRequest,
 )
-from blockfed.protocol.versioning import check_protocol_version
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.workers.group import WorkerGroup
 from blockfed.server.coordinator.workers.group_choice import NO_CHOICE, select_read_group
 
 POLLING_SITES_PER_SECOND = 200
 MAX_PROBE_ADDRESSES = 3  # of one region
-FROZEN_BASE_PROTOCOL_VERSION = 4
-
-
-def _check_frozen_base_support(context: LeaderContext, peer: Peer) -> None:
-    """An earlier release would derive another layout from the schema."""
-    if context.layout.schema.frozen_base:
-        description = f"this federation has a frozen base, and {peer.role} {peer.name}"
-        check_protocol_version(
-            description, peer.release, peer.protocol_version, FROZEN_BASE_PROTOCOL_VERSION
-        )
 
 
 async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfile:
-    _check_frozen_base_support(context, peer)
     await context.confirm_leadership()
     modalities = await _get_modalities(context, peer)
     return SiteProfile(
@@ -81,8 +69,7 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
         "",
     )
     if (
-        peer.protocol_version >= 4
-        and record.digest == state_store.state.latest.digest
+        record.digest == state_store.state.latest.digest
         and record.manifest.parent_digest == request.known_digest
         and (parent_json := state_store.previous_manifest_json)
     ):

@@ -71,7 +71,7 @@ class MaskedAggregation(Aggregation):
         self._context = context
 
     async def prepare_validation(self, declaration: Declaration) -> bool:
-        """Fix the capacity for an update that was masked under a leader of release 0.3.1."""
+        """Fix the capacity for an update that was masked before release 0.4.0 stored a capacity."""
         if not declaration.envelope or self._context.state_store.weight_capacity.is_fixed:
             return False
         with _report_as_unavailable():
@@ -146,7 +146,7 @@ class MaskedAggregation(Aggregation):
         ):
             blocks = (block for site in sites for block in members[site].example_counts)
             snapshot = snapshot.hold_blocks(blocks, reason)
-        # Below feature level 5, a second void can discard the sums of members that stay folded.
+        # A second void that 0.4.0 stored can discard the sums of members that stay folded.
         summed_blocks = {block for ids in snapshot.round.last_batch_ids.values() for block in ids}
         lost_blocks = snapshot.buffer_weights.keys() - summed_blocks
         snapshot = snapshot.hold_blocks(lost_blocks, HoldReason.SEALED_UPDATE_LOST)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from blockfed.concurrency import run_until_first
 from blockfed.model.layout import Layout
-from blockfed.model.ledger import HoldReason, Ledger
+from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -43,14 +43,7 @@ class Candidate(NamedTuple):
 async def build_round_version(
     context: LeaderContext, sealed: RoundSnapshot, replies: Sequence[FinalizeReply]
 ) -> VersionRecord:
-    if context.state_store.state.feature_level < 4:
-        replies = list(map(_remove_checksums, replies))
     return await _build_record(context, *sealed.build_version(replies), context.layout)
-
-
-def _remove_checksums(reply: FinalizeReply) -> FinalizeReply:
-    chunks = {index: stored.replace(checksum=None) for index, stored in reply.new_chunks.items()}
-    return reply.replace(new_chunks=chunks)
 
 
 def list_rollback_sources(context: LeaderContext, number: int) -> list[int]:
@@ -165,7 +158,7 @@ async def _build_record(
     parent, schema_digest = context.state_store.state.latest, context.federation.schema_digest
     previous = context.state_store.round.parent
     finish_reason = previous.manifest.finish_reason
-    if ledger.blocks and context.state_store.state.feature_level >= 4:  # a round's version
+    if ledger.blocks:  # a round's version
         entries = _count_round(entries, previous, ledger)
         round_count = max(entry.round_count for entry in entries.values())
         finish_reason = await select_finish_reason(context.state_store, round_count)
@@ -177,17 +170,9 @@ async def _build_record(
         context.state_store.state, context.state_store.round.parent, context.state_store.evaluations
     )
     ledger = ledger.replace(evaluations=evaluations)
-    if context.state_store.state.feature_level < 4:
-        held_blocks = {
-            name: health.replace(hold_reason=HoldReason.TOO_FEW_CONTRIBUTORS, outlier_sites=())
-            for name, health in ledger.blocks.items()
-            if health.hold_reason is HoldReason.OUTLIER
-        }
-        ledger = ledger.replace(blocks=ledger.blocks | held_blocks)
-    if context.state_store.state.feature_level >= 5:
-        members = context.state_store.round.table.members.items()
-        min_counts = {site: m.envelope.header.min_contributors for site, m in members if m.envelope}
-        ledger = record_withheld_sums(previous.ledger, ledger, min_counts)
+    members = context.state_store.round.table.members.items()
+    min_counts = {site: m.envelope.header.min_contributors for site, m in members if m.envelope}
+    ledger = record_withheld_sums(previous.ledger, ledger, min_counts)
     ledger = append_actions(ledger, context.state_store.round.parent, context.state_store.actions)
     return VersionRecord.build(
         parent,

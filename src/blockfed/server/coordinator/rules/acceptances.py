@@ -20,8 +20,8 @@ class Acceptance(Record):
     credential_id: str  # a site that is enrolled again does not inherit it
     round_number: int  # of the round that accepted the update
     weight_capacity: float | None  # of that round, with secure aggregation
-    checksum: int | None = None  # of the accepted chunks, from feature level 3
-    # Below feature level 4, for release 0.3.1: a "0" for each block, whose verdict is final.
+    checksum: int | None = None  # of the accepted chunks
+    # Unused. Releases up to 0.4.1 stored it.
     unsettled_mask: Annotated[str, OMIT_IF_EMPTY] = ""
     # Only its batch stores these.
     envelope: Annotated[Envelope | None, Field(exclude=True)] = None

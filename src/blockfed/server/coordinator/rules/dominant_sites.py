@@ -46,7 +46,7 @@ def record_withheld_sums(parent: Ledger, ledger: Ledger, min_counts: Mapping[str
 
 def find_withheld_sums(ledger: Ledger) -> dict[str, WithheldSum]:
     """Return the sums, by block, that were withheld often enough to refuse a site."""
-    sums = ledger.withheld_sums or {  # below feature level 5
+    sums = ledger.withheld_sums or {  # in a ledger of 0.4.0 or older
         name: _describe_sum(ledger, name, health.consecutive_holds)
         for name, health in ledger.blocks.items()
         if health.hold_reason is HoldReason.MASK_SUM_WITHHELD

@@ -49,14 +49,8 @@ def replace_encodings(
     )
 
 
-def validate_ternary(encodings: EncodingSettings, feature_level: int, is_masked: bool) -> None:
+def validate_ternary(encodings: EncodingSettings, is_masked: bool) -> None:
     """Raise if `encodings` has ternary where the federation cannot use it."""
-    if feature_level < 4 and Encoding.TERNARY in (*encodings.upload, encodings.step_encoding):
-        detail = (
-            f"the encoding ternary needs feature level 4, but the level is {feature_level}; "
-            "upgrade every replica and worker first"
-        )
-        raise RequestError(ErrorCode.BAD_REQUEST, detail)
     try:
         if is_masked:
             encodings.validate_masking()

@@ -163,10 +163,7 @@ class OpenRound:
         return self.last_batch_ids.get(group_name, {})
 
     def _discard_accumulators(self, void: BatchRecord) -> None:
-        """Below feature level 5, so without `voided_at`, a member counts in its group at the seal.
-
-        Release 0.4.0 reads `void` that way, and cannot load a resend of any other member.
-        """
+        """Without `voided_at`, as 0.4.0 stored it, a member counts in its group at the seal."""
         group_names = void.voided_groups or tuple(self.last_batch_ids)
         sealed_names = {} if void.voided_at else self._sealed_group_names
         self.last_batch_ids = {g: i for g, i in self.last_batch_ids.items() if g not in group_names}

@@ -9,7 +9,7 @@ Only these chunks are narrow, with 4 bytes for each value:
   worker room for twice the model, plus two chunks.
 
 A site widens chunks itself if a tensor's change is wholly below 32 units, or with
-`fixed_upload_size`. One of release 0.4.0 or older may not, so it gets no narrow parameters.
+`fixed_upload_size`.
 """
 
 import math

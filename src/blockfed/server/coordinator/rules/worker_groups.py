@@ -14,8 +14,6 @@ def record_workers(state: ClusterState, workers: Iterable[WorkerInfo]) -> Cluste
 
     A credential belongs to one machine, which has moved if it runs only in another group.
     """
-    if state.feature_level < 5:
-        return state
     running = dict(sorted((str(w.address), (w.group_name, w.credential_id)) for w in workers))
     running_entries = set(running.values())
     running_ids = {credential_id for _, credential_id in running_entries}

@@ -276,7 +276,7 @@ class EvaluationHistory:
         rollbacks = _add_record(self._rollbacks, state, record)
         return state.replace(
             best_versions=tuple(sorted(best_numbers)),
-            rollbacks=rollbacks if state.feature_level >= 4 else None,
+            rollbacks=rollbacks,
         )
 
     def _call_cached(self, function: Callable[..., Value], *arguments: object) -> Value:

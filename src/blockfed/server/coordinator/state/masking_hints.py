@@ -7,12 +7,9 @@ from blockfed.codec.masked import compute_scale
 from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.ledger import Ledger
 from blockfed.protocol.masks import encode_chunk_set
-from blockfed.protocol.versioning import PROTOCOL_VERSION
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.rules.wide_chunks import select_wide_chunks
 from blockfed.server.coordinator.state.state_store import StateStore
-
-WIDENING_PROTOCOL_VERSION = 5  # from which a site widens every tensor whose own values need it
 
 
 class MaskingHints:
@@ -20,7 +17,6 @@ class MaskingHints:
 
     def __init__(self, state_store: StateStore) -> None:
         self.wide_chunks = ""  # as last announced
-        self._all_wide_chunks = ""  # that a worker can stage
         self._fraction_bytes: Counter[str] = Counter()  # that `wide_chunks` adds, by block
         self._state_store = state_store
         self._wide_inputs: object = None
@@ -31,13 +27,9 @@ class MaskingHints:
         return sum(site_counts[block] * size for block, size in self._fraction_bytes.items())
 
     def refresh_wide_chunks(
-        self,
-        config: SecureAggregationConfig,
-        capacity: float,
-        roster_capacity: float,
-        protocol_version: int = PROTOCOL_VERSION,
+        self, config: SecureAggregationConfig, capacity: float, roster_capacity: float
     ) -> str:
-        """Return the wide chunks for a site of `protocol_version`.
+        """Return the wide chunks that sites must use.
 
         No sum is narrow while `capacity` has a reserve, which would make it less exact.
         """
@@ -52,17 +44,10 @@ class MaskingHints:
             ledger = open_round.parent.ledger if may_narrow else Ledger()
             indexes = select_wide_chunks(layout, ledger, scale, max_bytes)
             self._wide_inputs, self.wide_chunks = inputs, encode_chunk_set(indexes)
-            self._all_wide_chunks = encode_chunk_set(
-                select_wide_chunks(layout, Ledger(), scale, max_bytes)
-            )
             self._fraction_bytes = Counter()
             for index in indexes:
                 self._fraction_bytes[layout.chunks[index].block] += layout.chunks[index].size
-        return (
-            self.wide_chunks
-            if protocol_version >= WIDENING_PROTOCOL_VERSION
-            else self._all_wide_chunks
-        )
+        return self.wide_chunks
 
 
 def _compute_usable_bytes(worker: WorkerInfo, chunk_bytes: int) -> int:

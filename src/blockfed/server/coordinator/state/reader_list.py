@@ -19,11 +19,11 @@ class ReaderList:
         self._credential_ids: tuple[str, ...] = ()
 
     def build_fields(
-        self, protocol_version: int, report: WorkerReport | None
+        self, report: WorkerReport | None
     ) -> tuple[SequenceId | None, tuple[str, ...] | None]:
         """Return `reader_list_id` and `reader_credentials` for a worker with the last `report`."""
         state = self._state_store.state
-        if not state.lost_versions or protocol_version < 5:  # the worker's, so no level is needed
+        if not state.lost_versions:
             return None, None
         operator_ids = [record.credential_id for record in state.operators.values()]
         if (revision := (self._state_store.registry_revision, operator_ids)) != self._revision:

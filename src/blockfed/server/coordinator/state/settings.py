@@ -93,10 +93,9 @@ def _build_settings(settings: Settings, values: Mapping[str, JsonValue]) -> Sett
 
 def validate_table_statements(layout: Layout, old: Settings, state: ClusterState) -> None:
     """Raise unless `state` may have the entries of `has_table` that `old` lacks."""
-    if names := state.settings.has_table.keys() - old.has_table.keys():
-        state.require_feature_level(5, "has_table")
-        if unknown := sorted(names - layout.blocks.keys()):
-            raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
+    names = state.settings.has_table.keys() - old.has_table.keys()
+    if unknown := sorted(names - layout.blocks.keys()):
+        raise RequestError(ErrorCode.BAD_REQUEST, f"the model has no shared blocks {unknown}")
 
 
 def validate_optimizers(

@@ -69,9 +69,6 @@ MAX_VALUE_BYTES = 1400 << 10  # of an etcd transaction, which holds 128 operatio
 MAX_REFUSALS_PER_ROUND = 256
 STORED_REFUSAL_THRESHOLD = 1024
 MAX_REFUSALS_PER_ROUND_ABOVE_THRESHOLD = 2
-# A leader of release 0.3.1 awaits only the voided sites that fit in a state of this size.
-MAX_VOIDED_STATE_BYTES = 1200 << 10
-VOIDED_SITE_BYTES = 67  # the longest name, in a JSON list
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -199,7 +196,7 @@ class StateStore:
         state_store.observations.record_version(latest)
         # If another leader had written between those reads, this write would fail.
         await leadership.write_transaction(Transaction())
-        # From here on, no release starts that cannot read the values of level 3.
+        # From here on, no release starts that cannot read the values of this level.
         await state_store.change_state(ClusterState.raise_feature_level, None)
         return state_store
 
@@ -368,20 +365,9 @@ class StateStore:
         if not is_still_valid():
             return False
         records = self._build_refusals(refusals)
-        is_level_3 = self.state.feature_level < 4
-        if is_level_3 and batch.discards_accumulators and not self.round.is_sealed:
-            # Release 0.3.1 reads such a record only after a seal, so end the log as a commit does.
-            members = self.updates.members.items()
-            voided = [m for site, m in members if (site, m.update.update_id) not in refusals]
-            state = await self._carry_acceptances(self.state, voided)
-            await self._write_records({keys.STATE_KEY: state} | records, [keys.BATCH_PREFIX])
-            self.round.append_batch(batch, self.sites)
-            self.state, self.round.batch_count = state, 0
-        else:
-            key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
-            stored = batch.replace(refused_updates=(), credential_ids={}) if is_level_3 else batch
-            await self._write_records({key: stored} | records)
-            self.round.append_batch(batch, self.sites)
+        key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
+        await self._write_records({key: batch} | records)
+        self.round.append_batch(batch, self.sites)
         self.updates.refuse_updates(records.values())
         return True
 
@@ -416,8 +402,8 @@ class StateStore:
         state = change_state(
             state.apply_commit(record.id, record.manifest, time.time(), live_leases)
         )
-        voided_members = self.updates.members.values() if record.manifest.new_extension else None
-        state = await self._carry_acceptances(state, voided_members)
+        voided_members = self.updates.members.values() if record.manifest.new_extension else ()
+        await self._carry_acceptances(voided_members)
         transaction = Transaction(
             expected=encode_votes(votes),
             puts={keys.STATE_KEY: state.encode()},
@@ -629,30 +615,16 @@ class StateStore:
             and self.check_declaration(site, record.declaration) is None
         )
 
-    async def _carry_acceptances(
-        self, state: ClusterState, voided_members: Collection[Acceptance] | None
-    ) -> ClusterState:
-        """Give each voided update its own key, before the write of `state` deletes the batches."""
-        is_level_3 = state.feature_level < 4  # release 0.3.1 reads one key for each site
-        acceptances, changed = dict[str, Acceptance](), {}
-        for record in (*self.list_pending_acceptances(), *(voided_members or ())):
-            suffix = "" if is_level_3 else f"/{record.update.base_version}"
-            key = keys.ACCEPTANCE_PREFIX + record.update.site + suffix
-            if is_level_3 and (other := acceptances.get(key)):
-                name = f"{other.update.site}/{other.update.base_version}"
-                acceptances[keys.FURTHER_ACCEPTANCE_PREFIX + name] = other
-            acceptances[key] = record
-        for key, record in acceptances.items():
-            if self._stored_acceptances.get(key) is not record:
-                mask = "0" * len(record.update.example_counts) * is_level_3
-                changed[key] = record.replace(unsettled_mask=mask)
+    async def _carry_acceptances(self, voided_members: Collection[Acceptance]) -> None:
+        """Give each voided update its own key, before a commit deletes the batches."""
+        acceptances = {
+            f"{keys.ACCEPTANCE_PREFIX}{record.update.site}/{record.update.base_version}": record
+            for record in (*self.list_pending_acceptances(), *voided_members)
+        }
+        changed = {k: r for k, r in acceptances.items() if self._stored_acceptances.get(k) is not r}
         await self._write_records(changed)
         await self._delete_keys([key for key in self._stored_acceptances if key not in acceptances])
         self._stored_acceptances = acceptances
-        if not is_level_3 or voided_members is None:
-            return state
-        sites = {member.update.site for member in voided_members}
-        return _set_voided_sites(state, sites.union(self.list_voided_sites()))
 
     async def _write_values(self, puts: dict[str, bytes], action: Action | None = None) -> None:
         """Store `puts` and log `action`, atomically."""
@@ -686,7 +658,7 @@ class StateStore:
             await self._leadership.write_transaction(Transaction(deletes=part))
 
     async def _load_weight_capacity(self, store: MetadataStore) -> None:
-        """A leader of release 0.3.1 ignores the key, so the round's updates have precedence."""
+        """Release 0.3.1 did not store the key, so the round's updates have precedence."""
         if value := await store.get(keys.WEIGHT_CAPACITY_KEY):
             self.weight_capacity = WeightCapacity.decode(value)
         acceptances = (*self.updates.members.values(), *self.list_pending_acceptances())
@@ -776,12 +748,6 @@ class StateStore:
 async def _read_prefixes(store: MetadataStore, *prefixes: str) -> dict[str, dict[str, bytes]]:
     """Read concurrently, because each read is a round trip to a quorum, which may span regions."""
     return dict(zip(prefixes, await run_all(map(store.get_prefix, prefixes)), strict=True))
-
-
-def _set_voided_sites(state: ClusterState, sites: Iterable[str]) -> ClusterState:
-    free_bytes = MAX_VOIDED_STATE_BYTES - len(state.replace(voided_sites=()).encode())
-    stored_count = max(free_bytes, 0) // VOIDED_SITE_BYTES
-    return state.replace(voided_sites=tuple(sorted(sites)[:stored_count]))
 
 
 def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:

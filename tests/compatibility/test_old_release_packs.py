@@ -1,10 +1,8 @@
-"""What release 0.3.0 does to a newer replica's directory. See the README's known issues."""
+"""What release 0.3.0 does to a newer replica's directory."""
 
 import os
 import subprocess
 import sys
-
-import pytest
 
 from blockfed.model.record import compute_digest
 from blockfed.server.replica.chunk_store import ChunkStore
@@ -23,16 +21,12 @@ chunks = ChunkStore(directory / "chunks")
 for digest in chunks.list_digests():
     chunks.read_chunk(digest)
 """
-NO_MARKER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the marker would also stop release 0.4.0"
-)
 
 
-@pytest.mark.parametrize("feature_level", [5, pytest.param(4, marks=NO_MARKER)])
-def test_old_release_deletes_no_pack(tmp_path, feature_level):
+def test_old_release_deletes_no_pack(tmp_path):
     environment = os.environ | {"PYTHONPATH": str(write_previous_release(tmp_path, COMMIT))}
     directory, content = tmp_path / "data", memoryview(b"chunk")
-    RecordStore(directory).exclude_older_releases(feature_level)
+    RecordStore(directory)
     ChunkStore(directory / "chunks").write_pack([PackItem(compute_digest(content), content)])
 
     subprocess.run([sys.executable, "-c", START_AND_SCRUB, directory], env=environment)
