@@ -4,6 +4,7 @@
 
 The workload and unknown options go to `blockfed simulate`. The tables are printed and written to
 report.md, and the measurements to raw.json. Without a workload, it only formats raw.json again.
+Loopback hides the waits for links: see `benchmarks.testbed --trace`, and machines.py for a cluster.
 """
 
 import argparse
@@ -18,6 +19,7 @@ import tempfile
 import time
 from pathlib import Path
 
+from benchmarks.time_breakdown import build_trace_environment
 from benchmarks.time_breakdown.sampling import Sampler, build_perf_command, read_profile
 from benchmarks.time_breakdown.tables import format_report
 from benchmarks.turnaround import (
@@ -57,11 +59,7 @@ def measure_simulation(options, arguments):
     # In memory, so that a busy disk does not block the traced processes.
     with tempfile.TemporaryDirectory(dir="/dev/shm", prefix="time-breakdown-") as directory:
         perf_path = Path(directory, "perf.data")
-        paths = [str(Path(__file__).with_name("startup")), os.environ.get("PYTHONPATH")]
-        environment = os.environ | {
-            "PYTHONPATH": os.pathsep.join(filter(None, paths)),
-            "TIME_BREAKDOWN_DIRECTORY": directory,
-        }
+        environment = os.environ | build_trace_environment(directory)
         prefix = build_perf_command(perf_path) if options.perf else []
         command = [*prefix, *SIMULATE_COMMAND, *arguments, "--json"]
         with (options.output_directory / "simulate.json").open("w") as output:

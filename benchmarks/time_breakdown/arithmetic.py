@@ -38,6 +38,25 @@ def compute_rate(samples, field, interval):
     return float(last - first) / (interval[1] - interval[0])
 
 
+def compute_best_rate(series, field, window_seconds):
+    """Return the highest mean rate of the summed counters of `series` in any one window."""
+    start, end = min(s[0]["time"] for s in series), max(s[-1]["time"] for s in series)
+    times = np.arange(start, end, 1.0)
+    totals = sum(np.interp(times, [x["time"] for x in s], [x[field] for x in s]) for s in series)
+    return float(np.max(totals[window_seconds:] - totals[:-window_seconds])) / window_seconds
+
+
+def group_overlapping(events):
+    """Return the runs of `events` whose intervals overlap, in the order of their starts."""
+    groups, end = [], -math.inf
+    for event in sorted(events, key=lambda event: event["start"]):
+        if event["start"] >= end:
+            groups.append([])
+        groups[-1].append(event)
+        end = max(end, event["end"])
+    return groups
+
+
 def compute_overlap(left, right):
     return max(0.0, min(left[1], right[1]) - max(left[0], right[0]))
 

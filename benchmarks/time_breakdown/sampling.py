@@ -47,33 +47,11 @@ def read_text(path):
         os.close(descriptor)
 
 
-class Sampler:
-    """A field of a sample is a cumulative counter, or else the state at the sample's `time`."""
-
-    def __init__(self, root_pid):
-        self.processes = {}
-        self.machine_samples = []
-        self._root = psutil.Process(root_pid)
+class ProcessReader:
+    def __init__(self):
         self._thread_times = {}  # by process and thread, including threads that have ended
-        self._cores = os.sched_getaffinity(0)
 
-    def discover_processes(self):
-        with contextlib.suppress(psutil.Error):
-            for child in [self._root, *self._root.children(recursive=True)]:
-                with contextlib.suppress(psutil.Error):
-                    if command := " ".join(child.cmdline()):
-                        roles = (r for r, p in ROLE_PATTERNS.items() if re.search(p, command))
-                        process = self.processes.setdefault(child.pid, {"samples": []})
-                        role = "other" if child == self._root else next(roles, "other")
-                        process.update(pid=child.pid, role=role, name=Path(command).name)
-
-    def record_samples(self):
-        for pid, process in self.processes.items():
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                process["samples"].append(self._read_process(pid))
-        self.machine_samples.append(self._read_machine())
-
-    def _read_process(self, pid):
+    def read_sample(self, pid):
         times, states, wait_channels = self._thread_times.setdefault(pid, {}), Counter(), []
         for thread_id in os.listdir(f"/proc/{pid}/task"):
             directory = f"/proc/{pid}/task/{thread_id}"
@@ -95,6 +73,33 @@ class Sampler:
             "queue_seconds": sum(values[1] for values in times.values()),
             "disk_bytes": int(io["read_bytes"]) + int(io["write_bytes"]),
         }
+
+
+class Sampler:
+    """A field of a sample is a cumulative counter, or else the state at the sample's `time`."""
+
+    def __init__(self, root_pid):
+        self.processes = {}
+        self.machine_samples = []
+        self._root = psutil.Process(root_pid)
+        self._reader = ProcessReader()
+        self._cores = os.sched_getaffinity(0)
+
+    def discover_processes(self):
+        with contextlib.suppress(psutil.Error):
+            for child in [self._root, *self._root.children(recursive=True)]:
+                with contextlib.suppress(psutil.Error):
+                    if command := " ".join(child.cmdline()):
+                        roles = (r for r, p in ROLE_PATTERNS.items() if re.search(p, command))
+                        process = self.processes.setdefault(child.pid, {"samples": []})
+                        role = "other" if child == self._root else next(roles, "other")
+                        process.update(pid=child.pid, role=role, name=Path(command).name)
+
+    def record_samples(self):
+        for pid, process in self.processes.items():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                process["samples"].append(self._reader.read_sample(pid))
+        self.machine_samples.append(self._read_machine())
 
     def _read_machine(self):
         core_times = [t for i, t in enumerate(psutil.cpu_times(percpu=True)) if i in self._cores]

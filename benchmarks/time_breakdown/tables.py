@@ -10,6 +10,7 @@ from benchmarks.time_breakdown.arithmetic import (
     compute_rate,
     compute_site_shares,
     compute_state_shares,
+    group_overlapping,
     normalize_counts,
     split_tail,
 )
@@ -35,6 +36,9 @@ SERVER_PHASES = {
     "/v1/worker/distribute": "Workers: distribute chunks",
     "/v1/chunks": "Workers: serve downloads",
 }
+COMMAND_NAMES = ("prepare", "compact", "fold", "record_batch", "reduce", "finalize", "vote")
+COMMAND_NAMES += ("distribute", "commit_version", "assign")
+MAX_COMMAND_ROWS = 40
 SITE_FIELDS = {
     "uploaded_megabytes": "Uploaded, MB",
     "downloaded_megabytes": "Downloaded, MB",
@@ -93,12 +97,12 @@ def build_site(site, events, committed_at):
     start, end = site["submitted_at"] - CLOCK_TOLERANCE_SECONDS, site["fetched_at"]
     events = [event for event in events if start <= event["start"] <= end]
     plans = [e for e in events if e.get("state") == "uploading" and "stall" not in e["path"]]
-    uploads = [e["end"] for e in events if e["path"] == "/v1/staging/put"]
+    uploads = [e for e in events if e["path"] == "/v1/staging/put"]
     downloads = [e["start"] for e in events if e["path"] == "/v1/chunks"]
     site = site | {
         "pid": events[0]["pid"],
-        "admitted_at": min((e["end"] for e in plans), default=site["submitted_at"]),
-        "uploaded_at": min(max(uploads, default=end), site["accepted_at"]),
+        "admitted_at": min((e["start"] for e in uploads), default=site["submitted_at"]),
+        "uploaded_at": min(max((e["end"] for e in uploads), default=end), site["accepted_at"]),
         "offered_at": min(downloads, default=end),
         "deferral_count": sum(event.get("state") == "waiting" for event in events),
         "retry_count": max(0, len(plans) - 1),
@@ -152,6 +156,7 @@ class RoundTables:
             f"## Round {self._report['version_number']}\n",
             self._format_limit(),
             self._format_phases(),
+            self._format_commands(),
             self._format_requests(),
             *self._format_roles(),
             self._format_intervals(),
@@ -216,6 +221,28 @@ class RoundTables:
             rows.append((name, start - self._start, *times, ", ".join(details)))
         header = ("Phase", "First start", "Count", "50%", "90%", "Last", "Tail")
         return format_table("Finish times, s", (*header, "Last node's load (median node's)"), rows)
+
+    def _format_commands(self):
+        rows = []
+        for name in COMMAND_NAMES:
+            events = [e for e in self._events if e["path"].rpartition("/")[2] == name]
+            for group in group_overlapping(events):
+                ends = [event["end"] - self._start for event in group]
+                last, start = max(group, key=lambda e: e["end"]), group[0]["start"] - self._start
+                counts = len(group), last.get("member_count", ""), len(list_failures(group))
+                rows.append((start, name, median(ends), max(ends), last["target"], *counts))
+        header = (
+            "Start",
+            "Command",
+            "Median end",
+            "Last end",
+            "Last",
+            "Calls",
+            "Updates",
+            "Failed",
+        )
+        rows = sorted(rows, key=lambda row: row[0])[-MAX_COMMAND_ROWS:]
+        return format_table(f"The leader's last {len(rows)} steps, s", header, rows)
 
     def _format_requests(self):
         groups, rows = defaultdict(list), []

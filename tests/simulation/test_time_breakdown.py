@@ -3,12 +3,15 @@
 import pytest
 
 from benchmarks.time_breakdown.arithmetic import (
+    compute_best_rate,
     compute_percentile,
     compute_rate,
     compute_site_shares,
     compute_state_shares,
+    group_overlapping,
     split_tail,
 )
+from benchmarks.time_breakdown.machines import shift_times
 from benchmarks.time_breakdown.sampling import classify_frames
 from benchmarks.time_breakdown.tables import build_site
 
@@ -71,3 +74,24 @@ def test_kernel_sample_is_classified_by_its_callers():
     assert classify_frames([copy, "ff tcp_recvmsg ([kernel.kallsyms])"]) == "socket"
     assert classify_frames([copy, "ff filemap_read ([kernel.kallsyms])"]) == "file I/O"
     assert classify_frames(["7f add_values_avx512 (/lib/_lossless.abi3.so)"]) == "fold and codec"
+
+
+def test_best_rate_is_that_of_the_machines_together():
+    def build_series(*counts):
+        return [{"time": 2 * index, "count": count} for index, count in enumerate(counts)]
+
+    series = [build_series(0, 10, 10, 16, 16), build_series(0, 0, 10, 16, 16)]
+
+    assert compute_best_rate(series, "count", 2) == 6
+
+
+def test_overlapping_requests_form_one_step():
+    events = [{"start": start, "end": end} for start, end in [(5, 6), (0, 4), (1, 2), (3, 5)]]
+
+    assert [[e["start"] for e in group] for group in group_overlapping(events)] == [[0, 1, 3], [5]]
+
+
+def test_only_times_move_to_the_wall_clock():
+    record = {"start": 1, "accepted_at": 2, "fetched_at": None, "link_seconds": 3}
+
+    assert shift_times(record, 10) == record | {"start": 11, "accepted_at": 12}

@@ -22,8 +22,9 @@ def write_event(event):
 
 
 @contextlib.contextmanager
-def trace_span(caller, target, path):
+def trace_span(caller, target, path, **fields):
     event = {"caller": caller, "target": target, "path": path, "start": time.monotonic()}
+    event |= fields
     try:
         yield event
     except BaseException as error:
@@ -34,7 +35,7 @@ def trace_span(caller, target, path):
 
 
 def trace_request(network, address, endpoint):
-    return trace_span(network.credentials.peer.name, address.node, endpoint.path)
+    return trace_span(network.credentials.peer.name, address.node, endpoint.path, host=address.host)
 
 
 def install_network_hooks():
@@ -49,6 +50,8 @@ def install_network_hooks():
                     event["path"] += " (acceptance)"
                 else:
                     event["path"] += " (admission)" if request.wait_while else " (stall check)"
+            if members := getattr(request, "members", None):
+                event["member_count"] = len(members)
             reply = await call(self, address, endpoint, request, timeout)
             if is_submission:
                 event["state"] = reply.state
@@ -107,6 +110,7 @@ def install_driver_hook():
     Driver._evaluate_round = trace_round
 
 
+write_event({"arguments": ARGUMENTS, "clock_offset_seconds": time.time() - time.monotonic()})
 install_network_hooks()
 if "replica" in ARGUMENTS:
     install_state_hook("record_batch")
