@@ -1,6 +1,7 @@
 """The guard's decisions, in a block's first round and against the previous round's samples."""
 
 import random
+from unittest import mock
 
 import pytest
 
@@ -455,6 +456,20 @@ def test_revoked_sites_set_no_limit_in_the_open_round():
 
     assert isinstance(guard.judge_update(updates[0], settings, EVERY_SITE), Refusal)
     assert guard.judge_update(updates[0], settings, {"site-0"}) == updates[0]
+
+
+def test_enrolled_sites_are_scanned_once_for_each_change():
+    update, settings = create_updates(1, count=10**8)[0], Settings()
+    guard = OutlierFilter(LAYOUT, run_round(create_updates(4, "old", norm=1e-6))[1])
+    sites = mock.MagicMock(**{"__contains__.return_value": True})
+
+    for _ in range(10):
+        assert isinstance(guard.judge_update(update, settings, sites), Refusal)
+    assert sites.__contains__.call_count == 4
+
+    sites.__contains__.return_value = False
+    guard.invalidate_sites()
+    assert guard.judge_update(update, settings, sites) == update
 
 
 @pytest.mark.parametrize(

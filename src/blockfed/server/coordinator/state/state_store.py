@@ -718,6 +718,7 @@ class StateStore:
     def _index_sites(self, sites: Sequence[SiteRecord]) -> None:
         get_permitted_blocks = self.round.layout.get_permitted_blocks
         self.registry_revision += 1
+        self.round.guard.invalidate_sites()
         for site in sites:
             self.registry[site.name] = site
             if (old_site := self.sites.pop(site.name, None)) and old_site.may_train:
