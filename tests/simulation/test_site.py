@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.sites import Outcome
 from blockfed.simulation.control import RoundStart
@@ -12,9 +14,10 @@ from blockfed.simulation.workload import load_workload
 from tests.virtual_time import run_in_virtual_time
 
 
-def test_site_skips_the_round_that_counted_its_late_update():
-    plan = build_sites(load_workload("single-block"))[0]
-    connection, results = mock.Mock(), []
+@pytest.mark.parametrize("is_cold", [False, True])
+def test_site_skips_the_round_that_counted_its_late_update(is_cold):
+    plan = build_sites(load_workload("single-block").replace(is_cold=is_cold))[0]
+    connection, results = mock.Mock(close=mock.AsyncMock()), []
     connection.network.uplink.byte_count = connection.network.downlink.byte_count = 0
     clock = mock.Mock(sleep_until=mock.AsyncMock(), get_time=lambda: 0)
     table = mock.Mock(encoding="lossless")
@@ -42,3 +45,4 @@ def test_site_skips_the_round_that_counted_its_late_update():
         run_in_virtual_time(run_rounds())
 
     assert [result.round_number for result in results if result.is_done] == [1, 3]
+    assert connection.close.await_count == 2 * is_cold

@@ -101,6 +101,14 @@ def run_simulation(
             "--continuous",
         ),
     ] = False,
+    is_cold: Annotated[
+        bool,
+        _create_option(
+            WORKLOAD_PANEL,
+            "Close the sites' connections before each round, as minutes of training do.",
+            "--cold",
+        ),
+    ] = False,
     is_masked: Annotated[
         bool,
         _create_option(
@@ -161,7 +169,9 @@ def run_simulation(
 ) -> None:
     """Run rounds with synthetic sites, time them, and verify every committed version."""
     workload = _build_workload(workload_name, sites, scale, links, round_seconds)
-    workload = workload.replace(values=values or workload.values)
+    workload = workload.replace(
+        values=values or workload.values, is_cold=is_cold or workload.is_cold
+    )
     if is_continuous:
         round_spec = workload.rounds.replace(close="deadline")
         workload = workload.replace(is_continuous=True, rounds=round_spec)

@@ -32,6 +32,7 @@ class SitePlan:
     is_on_time: bool = True
     wire_fraction: float = 1  # of both byte counts, that compression is expected to leave
     is_continuous: bool = False  # `arrival_seconds` is then 0, and the deadline starts the upload
+    is_cold: bool = False
     pause_seconds: float = 0  # of a continuous site, in each round
     region: str | None = None
 
@@ -150,6 +151,7 @@ def _build_site(workload: Workload, index: int, modalities: list[str]) -> SitePl
         link=_draw_link(workload.links, generator) if workload.links else None,
         wire_fraction=LOSSLESS_FRACTION if is_compressible else 1,
         is_continuous=workload.is_continuous,
+        is_cold=workload.is_cold,
         pause_seconds=gigabytes * workload.pause_seconds_per_gigabyte,
     )
 

@@ -148,6 +148,8 @@ class SimulatedSite:
             staleness = start.number - 1 - self._version.number
             is_open = self._rounds.empty() and start.number > finished_number
             if is_open and staleness >= self._plan.offline_rounds:
+                if self._plan.is_cold:
+                    await self._connection.close()
                 await self._clock.sleep_until(start.start_at + self._plan.arrival_seconds)
                 if self._plan.is_continuous:
                     await self._scheduler.wait_until_due(self._version.number)

@@ -126,6 +126,7 @@ class Workload(Record):
     is_masked: bool = False  # True: secure aggregation, under the default release rules
     values: ValueKind = ValueKind.REALISTIC
     is_continuous: bool = False  # True: uploads start by the deadline, not at `rounds.arrival`
+    is_cold: bool = False  # True: each site closes its connections before each of its updates
     pause_seconds_per_gigabyte: NonNegativeNumber = 2  # for a continuous site's snapshot and merge
     cluster: ClusterConfig = ClusterConfig()
     seed: Count = 0
