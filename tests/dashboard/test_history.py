@@ -2,16 +2,16 @@ import sys
 
 import pytest
 
-from blockfed.server.dashboard import history
-from blockfed.server.dashboard.history import Curve, VersionSummary, build_curves, select_numbers
+from blockfed.server.dashboard import history, sampling
+from blockfed.server.dashboard.history import Curve, VersionSummary, build_curves
 from blockfed.server.dashboard.rendering import format_difference
 
 
 @pytest.mark.parametrize("latest_number", [1, 127, 128, 1000, 500_000])
 def test_the_sample_is_bounded_and_spans_the_history(latest_number):
-    numbers = select_numbers(latest_number)
+    numbers = sampling.select_numbers(range(1, latest_number + 1))
 
-    assert len(numbers) <= history.MAX_SAMPLE_COUNT + history.RECENT_VERSION_COUNT
+    assert len(numbers) <= sampling.MAX_SAMPLE_COUNT + history.RECENT_VERSION_COUNT
     assert (numbers[0], numbers[-1]) == (1, latest_number)
 
 

@@ -34,10 +34,10 @@ def commit_evaluations(cluster, clients, values_by_version):
         cluster.close_round()
 
 
-def read_page(cluster):
+def read_page(cluster, curve_name="auc (evaluation)"):
     """Return the curve's bold figure and its points' titles, and the table's rows."""
     regions = cluster.operator.call(GET_DASHBOARD, SiteFilter(), 60).regions
-    figure = regions["curves"].partition("auc (evaluation)")[2].partition("</figure>")[0]
+    figure = regions["curves"].partition(f"<span>{curve_name}</span>")[2].partition("</figure>")[0]
     rows = re.findall(r"<tr>\s*<th class.*?</tr>", regions["results"], re.DOTALL)
     return (
         "".join(re.findall("<b>(.*?)</b>", figure)),
@@ -86,3 +86,46 @@ def test_revocation_changes_versions_that_are_no_longer_retained(cluster, client
 
     wait_until(lambda: read_page(cluster)[0] == "0.8", 60)
     assert cluster.operator.get_evaluation(1)["auc"].mean == 0.8
+
+
+def test_sparse_evaluations_stay_in_a_long_history(cluster, clients):
+    values = {10: 0.7, 20: 0.8, 40: 0.9, 60: 0.75, 80: 0.55}
+    commit_evaluations(
+        cluster, clients, [[values[n]] * 3 if n in values else [] for n in range(130)]
+    )
+
+    def count_points():
+        curves = cluster.operator.call(GET_DASHBOARD, SiteFilter(), 60).regions["curves"]
+        return re.search('<polyline points="(.*?)"', curves)[1].count(",")
+
+    wait_until(lambda: read_page(cluster)[0] == "0.55" and count_points() == len(values))
+
+
+def commit_losses(cluster, clients, losses):
+    for client, loss in zip(clients, losses, strict=False):
+        base = client.fetch_version(timeout=60)
+        trained = {"trunk": base.tensors["trunk"] + 1}
+        client.submit_update(base, trained, {"trunk": 10}, metrics={"loss": loss}, timeout=60)
+    cluster.close_round()
+
+
+def test_training_curve_follows_a_rollback_and_a_revocation(cluster, clients):
+    commit_losses(cluster, clients, [1, 1, 4])
+    commit_losses(cluster, clients, [12, 12, 12])
+    wait_until(lambda: read_page(cluster, "loss")[0] == "12")
+
+    cluster.operator.roll_back(1)
+    expected_titles = ["version 1: 2", "version 2: 12, rolled back"]
+    wait_until(lambda: read_page(cluster, "loss")[:2] == ("2", expected_titles))
+
+    cluster.operator.revoke_site("c")
+    wait_until(lambda: read_page(cluster, "loss")[0] == "1")
+
+
+def test_site_whose_blocks_are_all_held_is_not_counted(cluster, clients):
+    commit_losses(cluster, clients, [1, 1])
+    wait_until(lambda: read_page(cluster, "Sites counted")[0] == "2")
+
+    commit_losses(cluster, clients, [1])
+
+    wait_until(lambda: read_page(cluster, "Sites counted")[0] == "0")

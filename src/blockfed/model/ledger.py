@@ -143,6 +143,16 @@ class Ledger(Record):
         reasons = {health.hold_reason for health in self.blocks.values()}
         return not self.updates and reasons <= {HoldReason.TOO_FEW_CONTRIBUTORS, HoldReason.FROZEN}
 
+    def get_hold_reasons(self, update: AcceptedUpdate) -> dict[str, str]:
+        """Return the reason of each block that discarded `update`."""
+        return {
+            name: str(health.hold_reason)
+            for name in update.example_counts
+            if (health := self.blocks.get(name))
+            and health.hold_reason
+            and health.is_held_for(name in update.buffer_only_blocks)
+        }
+
     def build_successor(self, *, keep_holds: bool) -> Self:
         """Return the guard's state and the counted bases, from which every next ledger starts.
 

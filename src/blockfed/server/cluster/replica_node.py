@@ -124,7 +124,7 @@ async def _serve_replica(
         revocations = RevocationSynchronizer(directory, credentials.peer, replica, leader)
         network.revoked_servers.check_peer = replica.router.check_peer
         monitor_replica(replica, credentials)
-        add_dashboard(replica, config.replicas, network)
+        add_dashboard(replica, config.replicas, network, federation.layout)
         if supervisor:
             supervisor.add_routes(replica.router)
         port = config.listen_port or config.address.port

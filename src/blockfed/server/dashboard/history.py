@@ -1,4 +1,4 @@
-"""A bounded sample of the committed versions, and the learning curves drawn from it."""
+"""The learning curves, drawn from a sample of the committed versions."""
 
 import itertools
 import json
@@ -8,14 +8,12 @@ from dataclasses import dataclass, field, replace
 from typing import Literal, NamedTuple
 
 from blockfed.model.ledger import BlockHealth
-from blockfed.model.manifest import VersionId
+from blockfed.model.rollbacks import RollbackIndex
 from blockfed.model.schema import format_names
 from blockfed.protocol.activity import SiteActivities
 from blockfed.server.dashboard.results import MetricResults
-from blockfed.server.replica.history import History
 
 RECENT_VERSION_COUNT = 30
-MAX_SAMPLE_COUNT = 128
 MAX_CURVE_COUNT = 64
 CURVE_WIDTH, CURVE_HEIGHT = 300, 100
 
@@ -23,9 +21,9 @@ CURVE_WIDTH, CURVE_HEIGHT = 300, 100
 @dataclass(frozen=True)
 class VersionSummary:
     number: int
-    update_count: int
+    counted_site_count: int  # whose update entered at least one block
     blocks: dict[str, BlockHealth]
-    metrics: dict[str, float]
+    metrics: dict[str, float]  # without the revoked sites
     rollback_of: int | None = None
     is_round: bool = True  # False for a rollback, an extension, or an empty finish or resumption
     hyperparameters: Mapping[str, object] = field(default_factory=dict)
@@ -65,56 +63,20 @@ class Curve:
         return list(zip(xs, ys, strict=True))
 
 
-class VersionSampler:
-    """Reads each sampled ledger once."""
-
-    def __init__(self, history: History) -> None:
-        self._history = history
-        self._summaries: dict[int, VersionSummary] = {}
-
-    async def list_summaries(self) -> list[VersionSummary]:
-        summaries = {}
-        for number in select_numbers(self._history.highest_number):
-            if summary := self._summaries.get(number) or await self._read_summary(number):
-                summaries[number] = self._summaries[number] = summary
-        self._summaries = summaries
-        return list(summaries.values())
-
-    async def _read_summary(self, number: int) -> VersionSummary | None:
-        digest = self._history.get_digest(number)
-        records = digest and await self._history.read_local_chain(
-            VersionId(number=number, digest=digest), max_count=1
-        )
-        if not records:
-            return None
-        manifest, ledger = records[0].manifest, records[0].ledger
-        return VersionSummary(
-            number,
-            len(ledger.updates),
-            ledger.blocks,
-            ledger.metrics,
-            manifest.rollback_of,
-            is_round=bool(ledger.blocks),
-            hyperparameters=manifest.hyperparameters,
-            round_counts={name: entry.round_count for name, entry in manifest.blocks.items()},
-        )
-
-
-def select_numbers(latest_number: int) -> list[int]:
-    """Return the recent versions and a stride through all. A power of two keeps samples stable."""
-    stride = 1 << (max(latest_number, 0) // MAX_SAMPLE_COUNT).bit_length()
-    numbers = range(1, latest_number + 1)
-    return sorted({*numbers[::stride], *numbers[-RECENT_VERSION_COUNT:]})
-
-
 def build_curves(
-    summaries: Sequence[VersionSummary], results: Mapping[str, MetricResults] = {}
+    summaries: Sequence[VersionSummary],
+    results: Mapping[str, MetricResults] = {},
+    rollbacks: RollbackIndex | None = None,
 ) -> list[Curve]:
     values: dict[str, dict[int, float]] = defaultdict(dict)
     for summary in summaries:
         for name, value in summary.metrics.items():
             values[name][summary.number] = value
-    curves = [Curve(name, series) for name, series in values.items()]
+    discarded = {s.number for s in summaries if rollbacks and rollbacks.is_discarded(s.number)}
+    curves = []
+    for name, series in values.items():
+        notes = dict.fromkeys(discarded.intersection(series), "rolled back")
+        curves.append(Curve(name, series, notes, frozenset(notes)))
     for name, (rows, _) in results.items():
         means = {row.version_number: row.mean for row in rows}
         notes = {r.version_number: replace(r, is_retained=True).format_marks() for r in rows}

@@ -54,6 +54,7 @@ class Overview:
         means: Mapping[int, Summaries] = {},
         old_means: Mapping[int, Summaries] = {},
         selections: Selections | None = None,
+        unread_ledger_count: int = 0,
     ) -> None:
         latest_number = status.latest.number
         rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
@@ -63,10 +64,12 @@ class Overview:
             activities, absence_seconds, rounds, status.site_errors, status.is_finished
         )
         state_counts = Counter(row.state for row in self._rows)
-        update_counts = {summary.number: float(summary.update_count) for summary in rounds}
-        rollbacks = RollbackIndex(last_number=latest_number, sources=activities.rollbacks)
-        results = build_results(status, status.rollbacks or rollbacks, means, old_means, selections)
-        curves, omitted_names = select_curves(build_curves(summaries, results))
+        site_counts = {summary.number: float(summary.counted_site_count) for summary in rounds}
+        rollbacks = status.rollbacks or RollbackIndex(
+            last_number=latest_number, sources=activities.rollbacks
+        )
+        results = build_results(status, rollbacks, means, old_means, selections)
+        curves, omitted_names = select_curves(build_curves(summaries, results, rollbacks))
         self._context = {
             "status": status,
             "replicas": status.replicas,
@@ -77,8 +80,9 @@ class Overview:
             "attention_count": sum(row.needs_attention for row in self._rows),
             "results": results,
             "latest": summaries[-1] if summaries else None,
+            "unread_ledger_count": unread_ledger_count,
             "omitted_curve_names": omitted_names,
-            "curves": curves + ([Curve("Sites counted", update_counts)] if rounds else []),
+            "curves": curves + ([Curve("Sites counted", site_counts)] if rounds else []),
             "marks": list_marks(summaries, activities, status.version_names),
         }
 

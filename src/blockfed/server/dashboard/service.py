@@ -7,15 +7,17 @@ from functools import partial
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.model.evaluation import Summaries
+from blockfed.model.layout import Layout
 from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, DashboardView, SiteFilter
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.evaluation import GET_EVALUATION, GET_EVALUATION_OVERVIEW
+from blockfed.protocol.membership import SiteState
 from blockfed.protocol.operators import GET_STATUS, VersionNumber
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply
 from blockfed.server.coordinator.replica_status import get_replica_statuses
-from blockfed.server.dashboard.history import VersionSampler
 from blockfed.server.dashboard.rendering import Overview, render_outage
 from blockfed.server.dashboard.results import OldResultCache
+from blockfed.server.dashboard.sampling import EvaluationSampler, VersionSampler
 from blockfed.server.replica.service import Replica
 
 LEADER_TIMEOUT_SECONDS = 3
@@ -25,11 +27,14 @@ CACHE_SECONDS_PER_SITE = 0.002
 
 
 class DashboardService:
-    def __init__(self, replica: Replica, replicas: Sequence[Address], network: Network) -> None:
+    def __init__(
+        self, replica: Replica, replicas: Sequence[Address], network: Network, layout: Layout
+    ) -> None:
         self._replicas = replicas
         self._network = network
         self._election = replica.coordinator.election
-        self._sampler = VersionSampler(replica.history)
+        self._sampler = VersionSampler(replica.history, layout)
+        self._evaluation_sampler = EvaluationSampler(replica.history)
         self._old_results = OldResultCache()
         self._overview: Overview | None = None
         self._expires_at = 0.0
@@ -46,8 +51,10 @@ class DashboardService:
             status = await self._call_leader(GET_STATUS)
             activities = await self._call_leader(GET_SITE_ACTIVITY)
             overview = await self._call_leader(GET_EVALUATION_OVERVIEW)
-            summaries = await self._sampler.list_summaries()
-            numbers = (n for n in (0, *(s.number for s in summaries)) if n <= status.latest.number)
+            revoked_sites = (s.name for s in activities.sites if s.membership is SiteState.REVOKED)
+            summaries = await self._sampler.list_summaries(frozenset(revoked_sites))
+            numbers = await self._evaluation_sampler.list_numbers()
+            numbers = [number for number in numbers if number <= status.latest.number]
             old_means = await self._old_results.read_summaries(
                 overview, numbers, partial(self._fetch_summaries, status.leader)
             )
@@ -59,6 +66,7 @@ class DashboardService:
                 overview.summaries,
                 old_means,
                 overview.selections,
+                self._evaluation_sampler.unread_count,
             )
             self._expires_at = get_monotonic_time() + CACHE_SECONDS_PER_SITE * len(activities.sites)
         return self._overview
@@ -80,6 +88,8 @@ class DashboardService:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 
 
-def add_dashboard(replica: Replica, replicas: Sequence[Address], network: Network) -> None:
-    service = DashboardService(replica, replicas, network)
+def add_dashboard(
+    replica: Replica, replicas: Sequence[Address], network: Network, layout: Layout
+) -> None:
+    service = DashboardService(replica, replicas, network, layout)
     replica.router.add_call(GET_DASHBOARD, service.get_dashboard)

@@ -96,18 +96,12 @@ class ObservationTable:
         if manifest.rollback_of is not None:
             self.rollbacks[manifest.number] = manifest.rollback_of
             self.rollbacks = dict(sorted(self.rollbacks.items())[-MAX_ROLLBACK_COUNT:])
-        held_blocks = {name: health for name, health in ledger.blocks.items() if health.hold_reason}
         for update in ledger.updates:
             contribution = Contribution(
                 version_number=manifest.number,
                 committed_at=int(manifest.created_at),
                 blocks=tuple(update.example_counts),
-                hold_reasons={
-                    name: str(health.hold_reason)
-                    for name in update.example_counts
-                    if (health := held_blocks.get(name))
-                    and health.is_held_for(name in update.buffer_only_blocks)
-                },
+                hold_reasons=ledger.get_hold_reasons(update),
                 encoding=update.encoding,
                 buffer_only_blocks=tuple(update.buffer_only_blocks),
             )
