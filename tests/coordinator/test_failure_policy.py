@@ -1,4 +1,4 @@
-"""Which silences make a worker a suspect, with the default timeout of 6 s."""
+"""Which silences make a worker a suspect, with the default timeout of 6 s and no probes."""
 
 import asyncio
 import math
@@ -9,7 +9,7 @@ import pytest
 from blockfed.concurrency import get_monotonic_time, run_until_first
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.workers import WorkerReport
-from blockfed.server.coordinator.rules.failure_policy import Evidence, Fault
+from blockfed.server.coordinator.rules.health import WorkerHealth
 from tests.coordinator.test_suspension import create_pool
 from tests.virtual_time import run_in_virtual_time
 
@@ -31,7 +31,7 @@ def list_eligible_names(pauses, seconds, names="abc", machines=None):
         pool, _ = create_pool(timeout=6, names=names)
         pool._network, pool._on_report = SimpleNamespace(call=call_worker), lambda *_: None
         pool._build_reconcile = lambda _: SimpleNamespace(
-            revoked_credentials=(), live_upload_ids=()
+            revoked_credentials=(), live_upload_ids=(), last_batch_ids={}
         )
         for member, machine in zip(pool.members.values(), machines or names, strict=True):
             member.info = member.info.replace(machine=machine)
@@ -67,14 +67,14 @@ def test_all_processes_of_a_silent_machine_are_suspects():
     assert list_eligible_names([("a", 9.5, 15), ("b", 9.5, 15)], 12.3, machines="xxy") == "c"
 
 
-@pytest.mark.parametrize(("is_waiting", "expected_fault"), [(False, None), (True, Fault.STRAGGLER)])
-def test_silence_is_a_pause_only_during_a_request(is_waiting, expected_fault):
-    worker, faults = Evidence(SimpleNamespace(machine="a"), REPORT), []
+@pytest.mark.parametrize("is_waiting", [False, True])
+def test_silence_is_a_pause_only_during_a_request(is_waiting):
+    worker, results = WorkerHealth(SimpleNamespace(machine="a"), REPORT), []
     for _ in range(3):
         worker.advance_time(1, is_waiting=is_waiting)
-        faults.append(worker.record_answer([worker], worker_timeout=1.5))
+        results.append(worker.record_answer([worker], worker_timeout=1.5))
 
-    assert faults == [None, None, expected_fault]
+    assert results == [False, False, is_waiting]
 
 
 def test_worker_without_a_replacement_is_no_suspect():

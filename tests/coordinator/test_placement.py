@@ -117,3 +117,26 @@ def test_unchanged_workers_keep_their_chunks_after_an_enrollment_or_a_loss(worke
 
     for placement in (before_enrollment, after_loss):
         assert place_chunks(layout, placement.workers, SITE_COUNTS, placement) == placement
+
+
+@pytest.mark.parametrize("share", [0.05, 0.25])
+def test_slow_worker_owns_its_share_and_is_no_backup_or_mirror(share):
+    layout, workers = build_layout(CHUNK_COUNTS), build_workers(6)
+    previous = place_chunks(layout, workers[1:], SITE_COUNTS, None)
+
+    placement = place_chunks(layout, workers, SITE_COUNTS, previous, shares={"0": share})
+
+    loads = [sum(SITE_COUNTS[layout.chunks[i].block] for i in shard) for shard in placement.shards]
+    assert 0.8 * share < loads[0] / loads[1] < 1.05 * share
+    assert placement.backup_ids.keys() == set("012345")
+    assert "0" not in placement.backup_ids.values()
+    assert workers[0] not in map(placement.select_mirror, range(6))
+    assert compute_imbalance(layout, place_chunks(layout, workers, SITE_COUNTS, placement)) < 1.02
+
+
+def test_slow_one_of_two_machines_remains_the_backup():
+    layout = build_layout(CHUNK_COUNTS)
+
+    placement = place_chunks(layout, build_workers(2), SITE_COUNTS, None, shares={"0": 0.1})
+
+    assert placement.backups == (1, 0)

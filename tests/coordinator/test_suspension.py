@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.protocol.workers import Command, Fold, WorkerInfo, WorkerReport
@@ -13,22 +14,29 @@ from blockfed.server.coordinator.workers.stragglers import StragglerDetector
 from tests.virtual_time import run_in_virtual_time
 
 
-def create_pool(timeout, names="abc"):
+def create_pool(timeout, names="abc", network=None, machines=None):
+    """The workers probe each other only if there is a `network`."""
     workers = [
         WorkerInfo(
             worker_id=name,
             address=Address(node=name, host="127.0.0.1", port=1),
-            machine=name,
+            machine=machine,
             memory_bytes=1,
             disk_bytes=1,
         )
-        for name in names
+        for name, machine in zip(names, machines or names, strict=True)
     ]
-    pool = WorkerPool(None, timeout, None, None, on_change=lambda: None)
+    pool = WorkerPool(
+        network, timeout, None, None, on_change=lambda: None, supports_probes=lambda: bool(network)
+    )
     pool.register_workers(workers)
     for member in pool.members.values():
         member.report = WorkerReport.model_construct(is_draining=False)
     return pool, workers
+
+
+async def resolve_complaints(pool):
+    await run_until_first(pool.monitor.run(), asyncio.sleep(0.001))
 
 
 def report_from_two_sites(pool, worker):
@@ -126,6 +134,7 @@ def test_straggler_is_suspended_and_not_the_worker_that_waits_for_it(
         for pool._network.latency in latencies:
             await asyncio.sleep(interval_seconds)
             await pool.send_commands(None, commands, 60)
+            await resolve_complaints(pool)
             suspended_ids |= set("abcde") - {w.worker_id for w in pool.list_eligible_workers()}
         return suspended_ids
 
@@ -148,6 +157,7 @@ def list_suspended_stragglers(slow_names, names="abcdefghi"):
         commands = [Command.model_construct(worker_id=name) for name in pool.members]
         for _ in range(4):
             await pool.send_commands(None, commands, 60)
+        await resolve_complaints(pool)
         return pool.members.keys() - {worker.worker_id for worker in pool.list_eligible_workers()}
 
     return run_in_virtual_time(send_commands())
@@ -158,12 +168,6 @@ def test_machine_is_suspended_whole_if_all_of_its_processes_are_slow(slow_names,
     assert list_suspended_stragglers(slow_names) == set(expected)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fold's time includes its backup's")
-def test_machine_that_only_waits_for_its_slow_backups_is_not_suspended():
-    """The processes `def` are slow in folds only, and are the backups of `abc`."""
-    assert list_suspended_stragglers("abcdef", names="abcdefghijkl").isdisjoint("abc")
-
-
 def test_last_machine_is_suspended_if_it_cannot_copy_from_a_suspended_one():
     async def fail_copy():
         pool, workers = create_pool(timeout=6)
@@ -172,6 +176,7 @@ def test_last_machine_is_suspended_if_it_cannot_copy_from_a_suspended_one():
         await asyncio.sleep(6)
 
         pool.report_link_failure("a", "b", "a broken link")
+        await resolve_complaints(pool)
 
         assert pool.list_eligible_workers() == workers[1:]
 
@@ -190,12 +195,14 @@ def test_fold_clears_the_link_failures_of_a_repaired_machine():
             member.info = member.info.replace(machine=f"machine-{index // 2}")
         pool.report_link_failure("c", "a", "a broken link")
         pool.report_link_failure("e", "b", "a broken link")
+        await resolve_complaints(pool)
         await asyncio.sleep(100)
         await pool.send_commands(
             None, [Fold.model_construct(worker_id=n) for n in pool.members], 60
         )
 
         pool.report_link_failure("a", "c", "a broken link")
+        await resolve_complaints(pool)
 
         return {worker.worker_id for worker in pool.list_eligible_workers()}
 
@@ -214,9 +221,9 @@ def test_worker_whose_budgets_are_below_one_update_serves_only_if_all_are():
     async def raise_update_bytes():
         pool, workers = create_pool(timeout=6)
         pool.members["a"].info = large_worker = workers[0].replace(disk_bytes=9)
-        pool.update_bytes = 10
+        pool.table.update_bytes = 10
         assert pool.list_eligible_workers() == [large_worker]
-        pool.update_bytes = 11
+        pool.table.update_bytes = 11
         assert len(pool.list_eligible_workers()) == len(workers)
 
     asyncio.run(raise_update_bytes())

@@ -18,6 +18,8 @@ from blockfed.protocol.sites import STAGE_CHUNKS, Grant
 from blockfed.testing.history.probe import PRIVATE_MARKER
 from blockfed.transport.http.server import STALL_TIMEOUT_SECONDS
 
+RETRANSMISSION_SECONDS = 0.2
+MAX_QUEUE_SECONDS = 8
 END_OF_FRAMES = b""
 CONTINUE = b"100"  # as over HTTP, an upload sends no frame before this interim reply
 
@@ -45,6 +47,9 @@ class Fabric:
         self.cancellation_probability = scheduler.random.choice([0, 0.5, 1])
         self.blocked_until = {}  # by source and target node
         self.closed_ports = set()  # pairs of source and target, for which `probe_port` fails
+        self.ingress_rates = {}  # by node: the bytes per second of its incoming frames
+        self.packet_loss = {}  # by node: the probability that a transmission must be repeated
+        self._ingress_busy_until = {}
         self.connections = {}  # the open ones, as keys
         self.recent_uploads = deque(maxlen=8)  # of sites: (node, address, grant, frames)
         # Each takes (step name, is_reply, caller, callee, message), and may return a delay.
@@ -62,6 +67,21 @@ class Fabric:
 
     def is_blocked(self, source, target):
         return self.blocked_until.get((source, target), 0) > self.scheduler.now
+
+    def draw_link_delay(self, source, target, size):
+        """Return the time for retransmissions, and in the target's queue."""
+        delay, timeout, now = 0, RETRANSMISSION_SECONDS, self.scheduler.now
+        loss = max(self.packet_loss.get(source, 0), self.packet_loss.get(target, 0))
+        while loss and timeout < STALL_TIMEOUT_SECONDS and self.scheduler.draw_chance(loss):
+            delay, timeout = delay + timeout, 2 * timeout
+        if size and (rate := self.ingress_rates.get(target)):
+            started_at = max(self._ingress_busy_until.get(target, 0), now)
+            # A full queue blocks the sender, so a cancelled stream leaves no long backlog.
+            self._ingress_busy_until[target] = min(
+                started_at + size / rate, now + MAX_QUEUE_SECONDS
+            )
+            delay += started_at + size / rate - now
+        return delay
 
     def report_step(self, *step):
         """Tell the observers about a protocol step, and return the delay of its message."""
@@ -89,6 +109,7 @@ class _Stream:
         fabric, scheduler = self._fabric, self._fabric.scheduler
         if scheduler.draw_chance(fabric.faults.delay):
             delay += scheduler.draw_seconds(0.01, 12)
+        delay += fabric.draw_link_delay(*self.link, isinstance(item, Frame) and len(item.payload))
         if fabric.is_blocked(*self.link):  # TCP retransmits after the partition, or gives up
             delay += scheduler.random.choice([fabric.blocked_until[self.link], math.inf])
             delay -= scheduler.now
@@ -133,6 +154,7 @@ class _FrameReader:
 
     async def read_header(self):
         self._frame = frame = await self._receive()
+        self.transferred_bytes += len(frame.payload) if frame else 0
         return FrameHeader(frame.index, len(frame.payload), frame.encoding) if frame else None
 
     async def read_payload(self):

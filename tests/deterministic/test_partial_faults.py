@@ -10,7 +10,7 @@ from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import POLL_SECONDS, STAGE_CHUNKS, SubmitRequest, UpdateState
 from blockfed.server.coordinator.api import persistence
-from blockfed.server.coordinator.rules.failure_policy import Suspension
+from blockfed.server.coordinator.rules.health import Suspension
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.updates.submission import _advance_upload
 from tests.deterministic import cluster
@@ -409,7 +409,7 @@ def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
         number, context = await accept_all_sites(simulation), get_context(simulation)
         suspended, serving = context.state_store.placements[DEFAULT_GROUP_NAME].workers
         member = context.groups[DEFAULT_GROUP_NAME].pool.members[suspended.worker_id]
-        context.groups[DEFAULT_GROUP_NAME].pool._suspend_members(
+        context.groups[DEFAULT_GROUP_NAME].pool.monitor.suspend_workers(
             [member], "a crash loop", min_seconds=600
         )
         await simulation.wait_until(
@@ -494,7 +494,7 @@ def test_sites_do_not_wait_for_a_copy_over_a_broken_link(monkeypatch, is_large):
         (suspended_id,) = context.groups[DEFAULT_GROUP_NAME].pool.members.keys() - {
             serving.worker_id
         }
-        context.groups[DEFAULT_GROUP_NAME].pool._suspensions[suspended_id] = Suspension(
+        context.groups[DEFAULT_GROUP_NAME].pool.table.suspensions[suspended_id] = Suspension(
             simulation.scheduler.now + 10**6, 600
         )
         started_at = simulation.scheduler.now
@@ -534,7 +534,7 @@ def test_leader_learns_of_the_drain_of_a_suspended_worker():
         await accept_all_sites(simulation)
         context, node = get_context(simulation), simulation.cluster.workers[0]
         member = context.groups[DEFAULT_GROUP_NAME].pool.members[node.service.info.worker_id]
-        context.groups[DEFAULT_GROUP_NAME].pool._suspend_members(
+        context.groups[DEFAULT_GROUP_NAME].pool.monitor.suspend_workers(
             [member], "a crash loop", min_seconds=600
         )
         await asyncio.sleep(10)

@@ -11,7 +11,7 @@ from blockfed.protocol.regions import GET_REGIONS
 from blockfed.protocol.rpc import Empty
 from blockfed.server.coordinator.records import PLACEMENT_PREFIX
 from blockfed.server.coordinator.workers.group_links import GroupLinks
-from blockfed.server.coordinator.workers.pool import CRASH_LOOP_RESTART_COUNT
+from blockfed.server.coordinator.workers.restarts import CRASH_LOOP_RESTART_COUNT
 from tests.deterministic.regions import (
     REGIONS,
     WORKER_REGIONS,

@@ -21,6 +21,8 @@ class Feature(Enum):
     its level.
     """
 
+    PEER_PROBES = (6, "probes between workers")
+
     def __init__(self, level: int, description: str) -> None:
         self.level = level
         self.description = description

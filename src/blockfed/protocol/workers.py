@@ -27,6 +27,9 @@ from blockfed.protocol.witnesses import Attestation
 # By block: the last recorded batch that contributed to it. A block without one is absent.
 LastBatchIds = dict[str, SequenceId]
 
+MIN_PROBE_BYTES = 64 << 10  # several packets of any path's largest size
+MAX_PROBE_BYTES = 32 << 20
+
 
 class WorkerInfo(Record):
     worker_id: str  # new at each process start, because a restart loses all state
@@ -75,6 +78,14 @@ class Reconcile(Command):
         return frozenset(self.persisted_ids)
 
 
+class Ingress(Record):
+    """Counters of the streams that a worker has received since its start."""
+
+    seconds: float  # of its monotonic clock
+    received_bytes: int
+    stream_seconds: float  # the sum of their durations
+
+
 class WorkerReport(Record):
     is_draining: bool
     active_upload_ids: tuple[SequenceId, ...]  # those with progress since the last report
@@ -90,6 +101,21 @@ class WorkerReport(Record):
     pending_disk_accesses: int = 0  # for persisted updates
     unreachable_mirror_id: Annotated[str, OMIT_IF_EMPTY] = ""  # found since the last report
     reader_list_id: Annotated[SequenceId | None, OMIT_IF_NONE] = None
+    ingress: Ingress | None = None
+
+
+class ProbePeer(Record):
+    """Asks a worker to call `target`, and then to send it up to `max_bytes` for one timeout."""
+
+    target: WorkerInfo
+    max_bytes: Annotated[int, Field(ge=0, le=MAX_PROBE_BYTES)]
+    timeout_seconds: PositiveNumber  # without progress
+    max_seconds: PositiveNumber  # of the whole probe
+
+
+class ProbeResult(Record):
+    is_answered: bool
+    bytes_per_second: float = 0
 
 
 class ListAccumulators(Command):
@@ -261,7 +287,10 @@ FOLD = define_command("fold", Fold, Empty)
 FINALIZE = define_command("finalize", Finalize, FinalizeReply)
 DISTRIBUTE = define_command("distribute", Distribute, Empty)
 MEASURE_AGREEMENT = define_command("agreement", MeasureAgreement, Cosines)
+PROBE_PEER = Call("/v1/worker/probe-peer", {Role.REPLICA}, ProbePeer, ProbeResult)
 # Served by workers, for other workers.
+PING_WORKER = Call("/v1/probes/ping", {Role.WORKER}, Empty, Empty)
+RECEIVE_PROBE = Upload("/v1/probes/put", {Role.WORKER}, Empty, Empty)
 BACK_UP_ACCUMULATORS = Upload("/v1/accumulators/put", {Role.WORKER}, Command, Empty)
 READ_PARTIAL_SUMS = Download(
     "/v1/partial-sums/get", {Role.WORKER}, ReadPartialSums, max_request_bytes=MAX_RECORD_BYTES

@@ -18,6 +18,7 @@ from blockfed.protocol.replicas import WorkerProbe
 from blockfed.protocol.rpc import Address, Network, Peer
 from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.throttle import ReaderThrottle
+from blockfed.protocol.versioning import Feature
 from blockfed.protocol.workers import Reconcile, WorkerInfo, WorkerReport
 from blockfed.server.coordinator.recovery.witnesses import AttestationCache, WitnessTable
 from blockfed.server.coordinator.replica_status import get_replica_statuses
@@ -108,6 +109,7 @@ class LeaderContext(LeaderTerm):
             group.is_active = group.is_recovering = True
             for worker in placement.workers:
                 group.pool.register_workers([worker], prober.measure_silence(worker))
+            group.pool.set_placement(placement)
         for name, site in self.observations.sites.items():
             if site.group_name is not None and site.group_name in self.groups:
                 self.groups[site.group_name].sites.add(name)
@@ -137,6 +139,7 @@ class LeaderContext(LeaderTerm):
                 self._handle_report,
                 self.scheduler_signal.notify,
                 self._record_lost_worker,
+                lambda: self.state_store.state.supports_feature(Feature.PEER_PROBES),
             )
             self.groups[name] = WorkerGroup(name, worker.region, pool, self.updates.queues[name])
             self.new_groups.put_nowait(self.groups[name])
@@ -226,7 +229,7 @@ class LeaderContext(LeaderTerm):
         encoding = self.state_store.encodings.upload[0]
         size = self.layout.compute_transfer_size(self.layout.blocks, encoding)
         for group in self.groups.values():
-            group.pool.update_bytes = size
+            group.pool.table.update_bytes = size
 
     def select_read_routing(self, group: WorkerGroup) -> Routing | None:
         """Until its first assignment, a new leader sends readers to its predecessor's workers."""

@@ -28,6 +28,7 @@ from blockfed.server.worker.distribution import Distributor
 from blockfed.server.worker.finalizer import Finalizer
 from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.server.worker.persistence_handlers import PersistenceHandlers
+from blockfed.server.worker.probes import IngressMeter, add_probe_routes
 from blockfed.server.worker.shard import Shard
 from blockfed.server.worker.staging import Staging
 from blockfed.server.worker.state import WorkerState
@@ -71,6 +72,7 @@ class Worker:
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
         self._cache = ChunkCache(self._downloader)
         self._finalizer = Finalizer(self._layout, self._accumulators, self._cache)
+        self._ingress = IngressMeter()
         self._served_bytes = 0
         self._get_cpu_seconds = get_cpu_seconds
         self._reported_cpu_seconds = 0.0
@@ -82,7 +84,9 @@ class Worker:
 
         self.router = router = Router(self._state.check_peer)
         router.get_revoked_ids = self._state.get_revoked_ids
-        router.add_upload(sites.STAGE_CHUNKS, self._uploads.stage_chunks)
+        add_probe_routes(router, network)
+        measure_ingress = self._ingress.measure_handler
+        router.add_upload(sites.STAGE_CHUNKS, measure_ingress(self._uploads.stage_chunks))
         router.add_call(sites.LIST_STAGED_CHUNKS, self._uploads.list_staged_chunks)
         add_chunk_route(router, self._read_chunks, self._state.is_reader_registered)
         router.add_call(workers.RECONCILE, self._apply_reconcile)
@@ -94,7 +98,7 @@ class Worker:
         router.add_call(workers.FINALIZE, self._finalize_chunks)
         router.add_call(workers.DISTRIBUTE, self._distribute_chunks)
         router.add_call(workers.MEASURE_AGREEMENT, self._uploads.samples.measure_agreement)
-        router.add_upload(workers.BACK_UP_ACCUMULATORS, self._store_backup)
+        router.add_upload(workers.BACK_UP_ACCUMULATORS, measure_ingress(self._store_backup))
         router.add_download(workers.READ_PARTIAL_SUMS, self._read_partial_sums)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
         self._persistence_handlers = handlers = PersistenceHandlers(
@@ -208,6 +212,7 @@ class Worker:
             pending_disk_accesses=self._persisted.pending_access_count,
             unreachable_mirror_id=unreachable_mirror_id,
             reader_list_id=self._state.reader_list_id,
+            ingress=self._ingress.read_counters(),
         )
 
     async def _list_accumulators(self, _: Peer, command: workers.ListAccumulators) -> ChunkIndexes:

@@ -288,7 +288,7 @@ def _list_machine_alerts(
     ]
     alerts += dict.fromkeys(
         f"{member.info.address.node}: its staging budgets are below the largest possible update "
-        f"of {group.pool.update_bytes} bytes; raise them"
+        f"of {group.pool.table.update_bytes} bytes; raise them"
         for group in context.groups.values()
         for member in group.pool.members.values()
         if not group.pool.can_stage_update(member.info)

@@ -55,7 +55,10 @@ async def assign_chunks(
         )
 
     previous = state_store.placements.get(group.name)
-    placement = place_chunks(layout, workers, state_store.site_counts, previous, measured_weights)
+    shares = group.pool.get_shares(worker.worker_id for worker in workers)
+    placement = place_chunks(
+        layout, workers, state_store.site_counts, previous, measured_weights, shares
+    )
     stored_chunks = manifest.index_chunks(layout)
     sequence_id = context.issue_sequence_id()
     replica_regions = state_store.state.replica_regions.items()
@@ -75,6 +78,7 @@ async def assign_chunks(
         )
 
     bytes_per_worker = 2 * layout.size / len(workers)
+    group.pool.placement = placement
     group.pool.sole_holder_ids = _list_sole_holders(placement, holders or {})
     try:
         await group.send_commands(placement.workers, ASSIGN, build_command, bytes_per_worker)

@@ -79,8 +79,9 @@ class Balancer:
         if median_rate < MIN_BYTES_PER_SECOND or median_bytes < MIN_SERVING_SECONDS * median_rate:
             return None
         self._worker_rate = median_rate
-        speeds = self._average_by_machine([meter.bytes_per_second for meter in meters])
-        return self._select_weights(speeds)
+        shares = (self._placement.shares.get(worker_id, 1) for worker_id in self._meters)
+        rates = [m.bytes_per_second / share for m, share in zip(meters, shares, strict=True)]
+        return self._select_weights(self._average_by_machine(rates))
 
     def _average_by_machine(self, rates: list[float]) -> list[float]:
         """The processes of one machine share its cores, so their differences are noise."""

@@ -71,7 +71,11 @@ class WorkerGroup:
 
     def is_assigned_to(self, worker_ids: set[str]) -> bool:
         assignment = self.assignment if self.is_assignment_valid else None
-        return assignment is not None and assignment.placement.worker_ids == worker_ids
+        return (
+            assignment is not None
+            and assignment.placement.worker_ids == worker_ids
+            and assignment.placement.shares == self.pool.get_shares(worker_ids)
+        )
 
     async def wait_for_replacement(self) -> None:
         """Delay the reply to a stalled site while a worker of its routing does not answer."""

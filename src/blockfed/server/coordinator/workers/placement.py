@@ -2,7 +2,7 @@
 
 import operator
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from functools import cached_property
 
 import numpy as np
@@ -23,8 +23,11 @@ class Placement(Record):
     owners: tuple[int, ...]  # by chunk index
     backups: tuple[int | None, ...]  # by worker
     measured_weights: dict[str, float] = Field(default={}, exclude_if=operator.not_)  # by worker ID
+    # By the ID of a slow worker: the factor on its weight. From `Feature.PEER_PROBES`.
+    shares: dict[str, float] = Field(default={}, exclude_if=operator.not_)
 
     def get_weight(self, worker: WorkerInfo) -> float:
+        """Return it without the worker's share."""
         return self.measured_weights.get(worker.worker_id, worker.weight)
 
     @property
@@ -34,6 +37,12 @@ class Placement(Record):
     @cached_property
     def worker_ids(self) -> frozenset[str]:
         return frozenset(worker.worker_id for worker in self.workers)
+
+    @cached_property
+    def backup_ids(self) -> dict[str, str]:
+        """By the ID of an owner."""
+        pairs = zip(self.workers, self.backups, strict=True)
+        return {w.worker_id: self.workers[i].worker_id for w, i in pairs if i is not None}
 
     @cached_property
     def routing(self) -> Routing:
@@ -61,7 +70,11 @@ class Placement(Record):
             for index, other_backup in enumerate(self.backups)
             if other_backup is not None and machines[other_backup] == machines[owner]
         }
-        indexes = [index for index, name in enumerate(machines) if name not in excluded_machines]
+        indexes = [
+            index
+            for index, worker in enumerate(self.workers)
+            if worker.machine not in excluded_machines and worker.worker_id not in self.shares
+        ]
         return self.workers[indexes[owner % len(indexes)] if indexes else backup]
 
 
@@ -71,6 +84,7 @@ def place_chunks(
     site_counts: Mapping[str, int],
     previous: Placement | None,
     measured_weights: Mapping[str, float] | None = None,
+    shares: Mapping[str, float] = {},
 ) -> Placement:
     """Divide the expected load, bytes times sites, by weight, and move as few chunks as possible.
 
@@ -86,15 +100,20 @@ def place_chunks(
             old_owners[index] = worker_indexes.get(previous.workers[owner].worker_id)
         old_weights = {worker.worker_id: worker.weight for worker in previous.workers}
         may_rebalance = bool(measured_weights) or any(
-            old_weights.get(worker.worker_id) != worker.weight for worker in workers
+            old_weights.get(worker.worker_id) != worker.weight
+            or previous.shares.get(worker.worker_id) != shares.get(worker.worker_id)
+            for worker in workers
         )
     measured_weights = measured_weights or (previous.measured_weights if previous else {})
-    weights = [measured_weights.get(worker.worker_id, worker.weight) for worker in workers]
+    weights = [
+        measured_weights.get(w.worker_id, w.weight) * shares.get(w.worker_id, 1) for w in workers
+    ]
     owners = _select_owners(layout, weights, site_counts, old_owners, may_rebalance=may_rebalance)
     return Placement(
         workers=tuple(workers),
         owners=tuple(owners),
-        backups=_pair_backups(workers),
+        backups=_pair_backups(workers, shares),
+        shares=dict(shares),
         measured_weights={
             w.worker_id: measured_weights[w.worker_id]
             for w in workers
@@ -168,14 +187,19 @@ def _select_owners(
             loads[index] -= quota * mean_loads[name]
 
     for chunk in remaining_chunks:
-        relative_loads = loads / shares
+        relative_loads = (loads + get_load(chunk)) / shares
         relative_loads[excess_counts[chunk.block] >= MAX_EXCESS_CHUNKS] += total_load
         assign_chunk(chunk, int(relative_loads.argmin()))
     return owners
 
 
-def _pair_backups(workers: Sequence[WorkerInfo]) -> tuple[int | None, ...]:
-    """Pair machines, so that only the loss of both machines of a pair voids a round."""
+def _pair_backups(
+    workers: Sequence[WorkerInfo], slow_ids: Container[str]
+) -> tuple[int | None, ...]:
+    """Pair machines, so that only the loss of both machines of a pair voids a round.
+
+    A slow machine is no backup if two others are fast, because it would receive a full share.
+    """
     workers_by_machine: dict[str, list[int]] = defaultdict(list)
     for worker_index, worker in enumerate(workers):
         workers_by_machine[worker.machine].append(worker_index)
@@ -183,6 +207,13 @@ def _pair_backups(workers: Sequence[WorkerInfo]) -> tuple[int | None, ...]:
     if len(groups) == 1:  # one machine: still survive the loss of a process
         groups = [[worker_index] for worker_index in groups[0]]
     backups: list[int | None] = [None] * len(workers)
+    fast_groups = [g for g in groups if any(workers[i].worker_id not in slow_ids for i in g)]
+    if len(fast_groups) > 1:
+        fast_indexes = [index for group in fast_groups for index in group]
+        slow_indexes = (i for group in groups if group not in fast_groups for i in group)
+        for offset, worker_index in enumerate(slow_indexes):
+            backups[worker_index] = fast_indexes[offset % len(fast_indexes)]
+        groups = fast_groups
     if len(groups) > 1:
         partners = [index ^ 1 for index in range(len(groups))]
         if len(groups) % 2:  # the last three form a ring

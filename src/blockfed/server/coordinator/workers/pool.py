@@ -2,12 +2,13 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import NamedTuple, NoReturn
+from typing import NoReturn
 
 from blockfed.concurrency import Result, Signal, get_monotonic_time, run_all, run_until_first
-from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Call, Network, Reply
 from blockfed.protocol.workers import (
     RECONCILE,
@@ -18,30 +19,30 @@ from blockfed.protocol.workers import (
     WorkerInfo,
     WorkerReport,
 )
-from blockfed.server.coordinator.rules.failure_policy import (
-    FIRST_SUSPENSION_SECONDS,
-    MAX_SUSPENSION_SECONDS,
-    SUSPECT_SILENCE_RATIO,
-    Evidence,
-    Fault,
-    Suspension,
-    Verdict,
-    can_stage_update,
-    compute_suspension,
-    judge_workers,
+from blockfed.server.coordinator.rules.blame import Complaint, Symptom
+from blockfed.server.coordinator.rules.failure_policy import Fault, Verdict, can_stage_update
+from blockfed.server.coordinator.rules.health import (
+    LONG_SILENCE_RATIO,
+    HealthTable,
+    Link,
+    LinkHealth,
+    WorkerHealth,
 )
-from blockfed.server.coordinator.workers.link_history import LinkHistory
+from blockfed.server.coordinator.workers.health_monitor import HealthMonitor
+from blockfed.server.coordinator.workers.peer_probes import PeerProber
+from blockfed.server.coordinator.workers.placement import Placement
+from blockfed.server.coordinator.workers.restarts import RestartDetector
 from blockfed.server.coordinator.workers.stragglers import StragglerDetector
 
 RECONCILE_INTERVAL_SECONDS = 1
+BUSY_RECONCILE_INTERVAL_SECONDS = 0.25  # while uploads or commands would wait for a silent worker
+MAX_BUSY_RECONCILES_PER_SECOND = 128  # of all workers together
 # A reconcile lists every upload, so one after each batch would cost the square of their number.
 MAX_UNDELAYED_UPLOAD_COUNT = 1000
 RECONCILE_SECONDS_PER_UPLOAD = 5e-5
 RETRY_INTERVAL_SECONDS = 0.2
 CHECKS_PER_TIMEOUT = 40
 MIN_REPORTING_SITES = 2
-CRASH_LOOP_RESTART_COUNT = 3
-MAX_DRAIN_LOOP_SECONDS = 180  # between two starts; a later one after a drain was planned
 LATENCY_SMOOTHING = 0.1
 
 logger = logging.getLogger(__name__)
@@ -54,42 +55,17 @@ class RemoteTransferError(RequestError):
 
 
 @dataclass(eq=False)
-class WorkerEntry(Evidence):
+class WorkerEntry(WorkerHealth):
     is_waiting: bool = False  # for the answer to a reconcile
     # The last time that it reported a chunk from or to a site. It starts at the registration,
     # because sites' first reports may concern the previous process at this address.
     active_at: float = field(default_factory=get_monotonic_time)
-    reconcile_seconds: float = 0  # a moving average, which no other worker affects
-    link_failure_count: int = 0  # failed transfers to or from other workers
     reporting_sites: set[str] = field(default_factory=set)  # those that cannot reach it
     lost: asyncio.Event = field(default_factory=asyncio.Event)
 
 
-class _LinkFailure(NamedTuple):
-    """The last failed transfer between two machines."""
-
-    failed_at: float
-    suspended_id: str
-    is_machine_suspended: bool
-
-
-class _ProcessStart(NamedTuple):
-    """The first registration of the latest process at an address."""
-
-    worker_id: str
-    registered_at: float
-    restart_count: int  # consecutive ones
-    has_drained: bool = False
-    previous_interval: float = 0  # in seconds, since the previous registration
-
-    @property
-    def stable_seconds(self) -> float:
-        """The uptime after which a crash loop counts as ended."""
-        return max(2 * self.previous_interval, FIRST_SUSPENSION_SECONDS[Fault.CRASH_LOOP])
-
-
 class WorkerPool:
-    """Collects the evidence for `judge_workers`. A worker is a member until it is lost."""
+    """Writes what it observes to the health table. A worker is a member until it is lost."""
 
     def __init__(
         self,
@@ -99,9 +75,12 @@ class WorkerPool:
         on_report: Callable[[WorkerInfo, WorkerReport], None],
         on_change: Callable[[], None],
         on_loss: Callable[[WorkerInfo], None] = lambda _: None,
+        supports_probes: Callable[[], bool] = lambda: False,
     ) -> None:
         self.members: dict[str, WorkerEntry] = {}  # by worker ID
-        self.update_bytes = 0  # of the largest possible update
+        self.table = table = HealthTable(timeout, self.members)
+        self.monitor = HealthMonitor(table, PeerProber(network, table, supports_probes), on_change)
+        self.placement: Placement | None = None  # the last one that was assigned
         self.sole_holder_ids: set[str] = set()  # while their accumulators are being copied
         self._network = network
         self._timeout = timeout
@@ -112,16 +91,14 @@ class WorkerPool:
         self._new_members: asyncio.Queue[WorkerEntry] = asyncio.Queue()
         self._generation = 0  # of the state that a reconcile carries
         self._generation_changed = Signal()
-        self._suspensions: dict[str, Suspension] = {}  # by worker ID
-        self._suspects_changed = Signal()
-        self._link_failures: dict[frozenset[str], _LinkFailure] = {}  # by pair of machines
-        self._link_history = LinkHistory(2 * MAX_SUSPENSION_SECONDS)
-        self._process_starts: dict[Address, _ProcessStart] = {}
+        self._command_count = 0  # of the pending ones
+        self._restarts = RestartDetector()
         self._stragglers = StragglerDetector()
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._measure_silences())
+            tasks.create_task(self.monitor.run())
             while True:
                 tasks.create_task(self._monitor_member(await self._new_members.get()))
 
@@ -145,14 +122,28 @@ class WorkerPool:
         return any(m.report and not m.report.is_draining for m in self.members.values())
 
     def list_eligible_workers(self) -> list[WorkerInfo]:
-        verdicts = self._judge_members().items()
-        return [member.info for member, verdict in verdicts if verdict is Verdict.ELIGIBLE]
+        return [member.info for member in self.monitor.list_eligible_workers()]
+
+    def get_shares(self, worker_ids: Iterable[str]) -> dict[str, float]:
+        """Return, by ID, the fraction of its usual load that each slow one can take."""
+        members = filter(None, map(self.members.get, sorted(worker_ids)))
+        return {member.info.worker_id: member.share for member in members if member.share < 1}
+
+    def set_placement(self, placement: Placement) -> None:
+        """Adopt the previous leader's placement, with the shares that it measured."""
+        self.placement = placement
+        for worker_id, share in placement.shares.items():
+            self.members[worker_id].share = share
+
+    def is_slow(self, worker_id: str) -> bool:
+        member = self.members.get(worker_id)
+        return member is not None and self.monitor.bypassed.get(member) is Verdict.SLOW
 
     def can_stage_update(self, worker: WorkerInfo) -> bool:
-        return can_stage_update(worker, self.update_bytes)
+        return can_stage_update(worker, self.table.update_bytes)
 
     def has_silent_member(self) -> bool:
-        min_seconds = SUSPECT_SILENCE_RATIO * self._timeout
+        min_seconds = LONG_SILENCE_RATIO * self._timeout
         return any(member.silent_seconds >= min_seconds for member in self.members.values())
 
     def is_answering(self, worker_id: str) -> bool:
@@ -162,14 +153,18 @@ class WorkerPool:
     async def abort_on_suspicion(
         self, worker_ids: Iterable[str], awaitable: Awaitable[Result]
     ) -> Result:
-        """Return the result of `awaitable`, or raise once one of the workers is a suspect."""
+        """Return the result of `awaitable`, or raise once one of the workers is suspect or slow."""
         return await run_until_first(awaitable, self.raise_on_suspicion(list(worker_ids)))
 
     async def raise_on_suspicion(self, worker_ids: Iterable[str]) -> NoReturn:
         members = list(filter(None, map(self.members.get, sorted(worker_ids))))
-        await self._suspects_changed.wait_until(lambda: any(m.is_suspect for m in members))
-        address = next(member.info.address for member in members if member.is_suspect)
-        raise RequestError(ErrorCode.UNREACHABLE, f"worker {address} does not answer")
+        monitor = self.monitor
+        await monitor.bypassed_changed.wait_until(
+            lambda: any(m in monitor.bypassed for m in members)
+        )
+        member = next(member for member in members if member in monitor.bypassed)
+        detail = "does not answer" if member.is_suspect else "is too slow"
+        raise RequestError(ErrorCode.UNREACHABLE, f"worker {member.info.address} {detail}")
 
     async def raise_when_empty(self) -> NoReturn:
         for member in list(self.members.values()):
@@ -177,29 +172,22 @@ class WorkerPool:
         raise RequestError(ErrorCode.UNREACHABLE, "every worker of a group is lost")
 
     def list_crash_looping_nodes(self) -> list[str]:
-        return sorted({address.node for address in self._list_crash_looping_addresses()})
+        addresses = self._restarts.list_looping_addresses(get_monotonic_time())
+        return sorted({address.node for address in addresses})
 
     def is_crash_looping(self, failed_at: float) -> bool:
         """Return whether all that answer restart repeatedly, and one did so after `failed_at`."""
         addresses = {member.info.address for member in self.list_responsive_members()}
-        return addresses <= self._list_crash_looping_addresses() and any(
-            self._process_starts[address].registered_at > failed_at - self._timeout
+        return addresses <= self._restarts.list_looping_addresses(get_monotonic_time()) and any(
+            self._restarts.starts[address].registered_at > failed_at - self._timeout
             for address in addresses
         )
-
-    def _list_crash_looping_addresses(self) -> set[Address]:
-        now = get_monotonic_time()
-        return {
-            address
-            for address, start in self._process_starts.items()
-            if start.restart_count >= CRASH_LOOP_RESTART_COUNT
-            and now < start.registered_at + min(start.stable_seconds, MAX_SUSPENSION_SECONDS)
-        }
 
     def is_disconnected(self, machine: str) -> bool:
         """Return whether other machines answer, and the link to each one has failed."""
         others = {member.info.machine for member in self.list_responsive_members()} - {machine}
-        return bool(others) and all(self._link_history.has_failure(machine, m) for m in others)
+        pairs = self.table.list_failed_pairs()
+        return bool(others) and others <= {b.machine for a, b in pairs if a.machine == machine}
 
     def has_usable_disk(self, worker: WorkerInfo) -> bool:
         member = self.members.get(worker.worker_id)
@@ -227,19 +215,20 @@ class WorkerPool:
             ),
         )
         if any(isinstance(command, Fold) for command in commands):  # each has reached its backup
-            self._link_history.record_success(latencies)
+            self.table.forget_links(latencies)
         if not any(isinstance(c, Finalize) and c.remote_sums for c in commands):
-            self._suspend_straggler(latencies)  # else another group may have caused the delay
+            self._report_stragglers(latencies)  # else another group may have caused the delay
         return replies
 
     async def send_command(
         self, endpoint: Call[AnyCommand, Reply], command: AnyCommand, timeout: float
     ) -> Reply:
-        """Return the worker's reply. A failure suspends the worker that caused it."""
+        """Return the worker's reply. A failure raises once the worker to blame is suspended."""
         member = self.members.get(command.worker_id)
         if member is None:
             raise RequestError(ErrorCode.UNREACHABLE, f"worker {command.worker_id} is lost")
         call = self._network.call(member.info.address, endpoint, command, timeout)
+        self._command_count += 1
         try:
             return await run_until_first(call, self._raise_when_lost(member))
         except RequestError as error:
@@ -248,13 +237,22 @@ class WorkerPool:
                     remote_error = RemoteTransferError(error.code, error.detail, error.node)
                     remote_error.caller = member.info
                     raise remote_error from None
-                self.report_link_failure(command.worker_id, error.node or "", str(error))
+                callee = self.members[error.node]
+                await self.monitor.resolve_complaint(
+                    self._record_failure(member, callee, str(error))
+                )
             elif error.code is ErrorCode.NO_QUORUM:  # of the mask service, or only as seen by it
                 detail = f"worker {member.info.address}: {error.detail}"
                 raise RequestError(error.code, detail, node=command.worker_id) from None
+            elif isinstance(error, RequestTimeoutError):
+                partners = self._list_backups([member])
+                complaint = Complaint(Symptom.COMMAND_TIMEOUT, [member], str(error), partners)
+                await self.monitor.resolve_complaint(complaint)
             elif error.code is not ErrorCode.MISSING_STATE:
-                self._suspend_members([member], str(error), Fault.FAILED_COMMAND)
+                self.monitor.suspend_workers([member], str(error), Fault.FAILED_COMMAND)
             raise
+        finally:
+            self._command_count -= 1
 
     def report_unreachable(self, site: str, addresses: Iterable[Address]) -> None:
         """Suspend a worker that several sites cannot reach and that exchanges chunks with none."""
@@ -267,7 +265,8 @@ class WorkerPool:
             is_idle = get_monotonic_time() - member.active_at > self._timeout
             if is_idle and len(member.reporting_sites) >= MIN_REPORTING_SITES:
                 cause = f"unreachable for {len(member.reporting_sites)} sites"
-                self._suspend_members([member], cause, Fault.REPORTED_UNREACHABLE)
+                member.reporting_sites.clear()
+                self.monitor.suspend_workers([member], cause, Fault.REPORTED_UNREACHABLE)
 
     def report_link_failure(
         self,
@@ -278,87 +277,49 @@ class WorkerPool:
         is_callee_needed: bool = False,
         fault: Fault = Fault.FAILED_COMMAND,
     ) -> None:
-        """Suspend one end of a broken link: the one that has been part of more of them.
-
-        A callee that has the only copy of some state stays. Once the suspension of one process has
-        not repaired the link between two machines, each failure suspends a whole machine. So does
-        one at a machine whose processes have failed with several others.
-        """
+        """Have the link probed. A callee that has the only copy of some state stays."""
         caller, callee = self.members.get(caller_id), self.members.get(callee_id)
-        if caller is None or callee is None:
-            return
-        caller.link_failure_count += 1
-        callee.link_failure_count += 1
-        is_callee_needed = is_callee_needed or callee_id in self.sole_holder_ids
-        ends = [caller] if is_callee_needed else [callee, caller]
-        now, eligible_workers = get_monotonic_time(), self.list_eligible_workers()
-        self._link_history.record_failure(caller.info, callee.info, now, self.members)
-        for end in ends:
-            other_end = callee if end is caller else caller
-            if self._link_history.is_isolated(end.info.machine, other_end.info.machine):
-                if any(worker.machine == end.info.machine for worker in eligible_workers):
-                    self.suspend_machine(end.info.worker_id, cause, fault)
-                return
-        ends_at, duration = self._suspensions.get(callee_id, Suspension())
-        is_source_suspended = ends_at - duration + self._timeout / 2 < now < ends_at
-        is_last_machine = {worker.machine for worker in eligible_workers} == {caller.info.machine}
-        if is_source_suspended and is_last_machine and callee.info.machine != caller.info.machine:
-            self.suspend_machine(caller_id, cause, fault)  # the others then serve again
-            return
-        if any(end.info not in eligible_workers for end in ends):
-            return  # a concurrent failure has removed this link
-        member = max(ends, key=lambda end: end.link_failure_count)
-        worker_id = member.info.worker_id
-        machines = frozenset({caller.info.machine, callee.info.machine})
-        last = self._link_failures.get(machines)
-        is_repeated = (
-            last is not None
-            and len(machines) > 1
-            and now < last.failed_at + 2 * MAX_SUSPENSION_SECONDS
-            and last.suspended_id in self.members  # else that process had ended
-            and (last.is_machine_suspended or last.suspended_id != worker_id)
-        )
-        self._link_failures[machines] = _LinkFailure(now, worker_id, is_repeated)
-        if is_repeated:
-            self.suspend_machine(worker_id, cause, fault)
-        else:
-            self._suspend_members([member], cause, fault)
+        if caller and callee:
+            complaint = self._record_failure(caller, callee, cause)._replace(fault=fault)
+            if is_callee_needed:
+                complaint = complaint._replace(is_callee_needed=True)
+            self.monitor.submit_complaint(complaint)
 
     def suspend_machine(self, worker_id: str, cause: str, *faults: Fault) -> None:
         """Suspend every process on the machine of worker `worker_id`."""
         if member := self.members.get(worker_id):
-            members = [m for m in self.members.values() if m.info.machine == member.info.machine]
-            self._suspend_members(members, cause, Fault.FAILED_MACHINE, *faults)
+            members = self.table.list_machine_workers(member.info.machine)
+            self.monitor.suspend_workers(members, cause, Fault.FAILED_MACHINE, *faults)
+
+    def _record_failure(self, caller: WorkerEntry, callee: WorkerEntry, cause: str) -> Complaint:
+        caller.link_failure_count += 1
+        callee.link_failure_count += 1
+        failure = LinkHealth(get_monotonic_time(), is_failed=True)
+        self.table.record_link(Link(caller.info, callee.info), failure)
+        is_needed = callee.info.worker_id in self.sole_holder_ids
+        return Complaint(
+            Symptom.FAILED_TRANSFER, [caller, callee], cause, is_callee_needed=is_needed
+        )
+
+    def _list_backups(self, members: Sequence[WorkerEntry]) -> list[WorkerEntry]:
+        backup_ids = self.placement.backup_ids if self.placement else {}
+        backups = (self.members.get(backup_ids.get(m.info.worker_id, "")) for m in members)
+        return [backup for backup in backups if backup and backup not in members]
 
     def _record_process_start(self, member: WorkerEntry) -> None:
         """Suspend a process in a crash loop until it has run longer than the previous one.
 
         Each move of its share, at an exit and at a return, deletes that share's staged chunks.
         """
-        info, now = member.info, get_monotonic_time()
-        previous = self._process_starts.get(info.address)
-        if previous and previous.worker_id == info.worker_id:
-            return
-        restart_count, interval = 0, now - previous.registered_at if previous else 0
-        if previous and interval < (
-            MAX_DRAIN_LOOP_SECONDS if previous.has_drained else 2 * MAX_SUSPENSION_SECONDS
-        ):
-            restart_count = previous.restart_count + 1
-        self._process_starts[info.address] = _ProcessStart(
-            info.worker_id, now, restart_count, previous_interval=interval
-        )
-        if restart_count >= CRASH_LOOP_RESTART_COUNT and self._has_staged_chunks():
-            cause = f"it has restarted {restart_count} times in quick succession"
-            seconds = self._process_starts[info.address].stable_seconds
-            self._suspend_members([member], cause, Fault.CRASH_LOOP, min_seconds=seconds)
+        start = self._restarts.record_start(member.info, get_monotonic_time())
+        if start and self._has_staged_chunks():
+            cause = f"it has restarted {start.restart_count} times in quick succession"
+            seconds = start.stable_seconds
+            self.monitor.suspend_workers([member], cause, Fault.CRASH_LOOP, min_seconds=seconds)
 
     def _has_staged_chunks(self) -> bool:
         reports = (member.report for member in self.members.values() if member.report)
         return any(report.staged_memory_bytes or report.staged_disk_bytes for report in reports)
-
-    def _judge_members(self) -> dict[Evidence, Verdict]:
-        members, now = self.members.values(), get_monotonic_time()
-        return judge_workers(members, self._suspensions, self.update_bytes, self._timeout, now)
 
     async def _measure_silences(self) -> NoReturn:
         """A late check adds no more than a timely one, because an answer may be unread."""
@@ -367,18 +328,7 @@ class WorkerPool:
             await asyncio.sleep(interval)
             for member in self.members.values():
                 member.advance_time(interval, is_waiting=member.is_waiting)
-            if not all(map(self.is_answering, self.members)):
-                self._update_suspects()
-
-    def _update_suspects(self) -> None:
-        for member, verdict in self._judge_members().items():
-            if member.is_suspect != (verdict is Verdict.SUSPECT):
-                member.is_suspect = not member.is_suspect
-                if member.is_suspect:
-                    message = "worker %s is a suspect: it has not answered for %.1f s"
-                    logger.warning(message, member.info.address, member.silent_seconds)
-                self._suspects_changed.notify()
-                self._on_change()
+            self.monitor.check_workers()
 
     async def _monitor_member(self, member: WorkerEntry) -> None:
         answered_at = get_monotonic_time()
@@ -388,6 +338,10 @@ class WorkerPool:
             if member.info.credential_id in command.revoked_credentials:
                 self._remove_member(member, RequestError(ErrorCode.FORBIDDEN, "it is revoked"))
                 return
+            if command.live_upload_ids != () or command.last_batch_ids:
+                self.monitor.busy_at = sent_at
+            if self._must_refuse_uploads(member):
+                command = command.replace(live_upload_ids=())
             member.is_waiting = True
             try:
                 report = await self._network.call(
@@ -406,27 +360,41 @@ class WorkerPool:
             )
             self._record_answer(member)
             self._handle_report(member, report)
+            is_busy = bool(command.live_upload_ids or self._command_count or report.served_bytes)
             if generation == self._generation:
-                await self._generation_changed.wait(RECONCILE_INTERVAL_SECONDS)
+                await self._generation_changed.wait(self._select_interval(is_busy=is_busy))
             if (id_count := len(command.live_upload_ids or ())) > MAX_UNDELAYED_UPLOAD_COUNT:
                 due_at = answered_at + id_count * RECONCILE_SECONDS_PER_UPLOAD
                 await asyncio.sleep(due_at - get_monotonic_time())
 
+    def _must_refuse_uploads(self, member: WorkerEntry) -> bool:
+        """A site with an old routing asks for the new one only once its stream stalls or fails."""
+        worker_id, placement = member.info.worker_id, self.placement
+        return self.is_slow(worker_id) and bool(placement and worker_id not in placement.worker_ids)
+
+    def _select_interval(self, *, is_busy: bool) -> float:
+        min_seconds = len(self.members) / MAX_BUSY_RECONCILES_PER_SECOND
+        seconds = max(BUSY_RECONCILE_INTERVAL_SECONDS, min_seconds) if is_busy else math.inf
+        return min(seconds, RECONCILE_INTERVAL_SECONDS)
+
     def _record_answer(self, member: WorkerEntry) -> None:
         was_suspect, member.is_waiting = member.is_suspect, False
-        if fault := member.record_answer(self.members.values(), self._timeout):
-            self._suspend_members([member], "it pauses repeatedly", fault)
+        if member.record_answer(self.members.values(), self._timeout):
+            self.monitor.suspend_workers([member], "it pauses repeatedly", Fault.STRAGGLER)
         if was_suspect:
-            self._suspects_changed.notify()
-            self._on_change()
+            self.monitor.update_verdicts()
 
     def _handle_report(self, member: WorkerEntry, report: WorkerReport) -> None:
         previous, member.report = member.report, report
         if report.active_upload_ids or report.served_bytes:
             member.active_at = get_monotonic_time()
             member.reporting_sites.clear()
-        if report.is_draining and (start := self._process_starts.get(member.info.address)):
-            self._process_starts[member.info.address] = start._replace(has_drained=True)
+        if report.served_bytes:
+            self.monitor.busy_at = get_monotonic_time()
+        if report.ingress:
+            member.ingress.add_sample(report.ingress)
+        if report.is_draining:
+            self._restarts.record_drain(member.info.address)
         self._on_report(member.info, report)
         if mirror_id := report.unreachable_mirror_id:
             cause = f"{member.info.address} cannot reach the mirror of its persisted chunks"
@@ -444,46 +412,20 @@ class WorkerPool:
         logger.warning("worker %s is lost: %s", member.info.address, error)
         del self.members[member.info.worker_id]
         member.lost.set()
-        self._update_suspects()
+        self.monitor.update_verdicts()
         self._on_loss(member.info)
         self._on_change()
 
-    def _suspend_straggler(self, latencies: dict[str, float]) -> None:
+    def _report_stragglers(self, latencies: dict[str, float]) -> None:
         worker_ids = self._stragglers.find_suspects(latencies, get_monotonic_time())
-        if suspects := list(filter(None, map(self.members.get, worker_ids))):
-            member = max(suspects, key=lambda suspect: suspect.reconcile_seconds)
-            commanded = filter(None, map(self.members.get, latencies))
-            members = [other for other in commanded if other.info.machine == member.info.machine]
-            if not set(members).issubset(suspects):  # else its whole machine is slow
-                members = [member]
-            cause = "it is much slower than the other workers"
-            self._suspend_members(members, cause, Fault.STRAGGLER)
-
-    def _suspend_members(
-        self, members: Sequence[WorkerEntry], cause: str, *faults: Fault, min_seconds: float = 0
-    ) -> None:
-        now, worker_ids = get_monotonic_time(), {member.info.worker_id for member in members}
-        self._suspensions = suspensions = {
-            key: s
-            for key, s in self._suspensions.items()
-            if now < s.ends_at + MAX_SUSPENSION_SECONDS
-        }
-        previous = [suspensions.get(worker_id, Suspension()) for worker_id in worker_ids]
-        if not (new := compute_suspension(faults, previous, self._timeout, now, min_seconds)):
-            return
-        eligible_ids = {worker.worker_id for worker in self.list_eligible_workers()}
-        if eligible_ids and eligible_ids <= worker_ids:  # the others replace the last workers
-            self._suspensions = {key: s._replace(ends_at=now) for key, s in suspensions.items()}
-        for member in members:
-            logger.warning(
-                "worker %s is suspended for %g s: %s",
-                member.info.address,
-                new.duration_seconds,
-                cause,
+        if members := list(filter(None, map(self.members.get, worker_ids))):
+            cause, partners = (
+                "it is much slower than the other workers",
+                self._list_backups(members),
             )
-            self._suspensions[member.info.worker_id] = new
-            member.reporting_sites.clear()
-        self._on_change()
+            self.monitor.submit_complaint(
+                Complaint(Symptom.LATE_REPLIES, members, cause, partners, fault=Fault.STRAGGLER)
+            )
 
     @staticmethod
     async def _raise_when_lost(member: WorkerEntry) -> NoReturn:
