@@ -14,7 +14,7 @@ import pytest
 from blockfed.cli import trial as trial_command
 from blockfed.errors import EXPECTED_ERROR_STATUS, BlockfedError
 from blockfed.testing import LocalCluster
-from blockfed.testing import trial as trial_module
+from blockfed.trial import runner as trial_module
 from tests.control.harness import run_command, write_federation_files
 from tests.support import wait_until
 
@@ -184,17 +184,6 @@ def test_study_stays_open_if_only_read_only_jobs_remain_after_a_failure(monkeypa
 
     with pytest.raises(BlockfedError, match="failed at 'trainer'"):
         trial._finish_for_readers(SimpleNamespace(is_finished=False, is_paused=False))
-
-
-def test_job_that_has_stopped_its_process_group_is_killed(tmp_path):
-    job = trial_module.SiteJob(tmp_path, False, ["/bin/sh", "-c", "kill -STOP 0"])
-    job.start_process(thread_count=1)
-    watchdog = psutil.Process(job._watchdog.pid)
-    wait_until(lambda: watchdog.status() == psutil.STATUS_STOPPED, TIMEOUT)
-
-    job.kill_process()
-
-    assert not is_running(watchdog)
 
 
 @pytest.mark.parametrize("exit_status", [None, 0])

@@ -39,6 +39,7 @@ SITE_PATHS = {
     *("/v1/profile", "/v1/version", "/v1/version/lease", "/v1/update", "/v1/chunks", "/v1/renew"),
     "/v1/budget/merge",
     "/v1/statistics",
+    *("/v1/code", "/v1/code/part"),
     *("/v1/staging/put", "/v1/staging/list", "/v1/evaluation/report", "/v1/relay"),
     *(
         "/v1/update/persist",
@@ -72,7 +73,7 @@ def site(cluster, tmp_path):
 
 def list_methods_by_path():
     names = [
-        module.name for module in pkgutil.iter_modules(protocol.__path__, "blockfed.protocol.")
+        module.name for module in pkgutil.walk_packages(protocol.__path__, "blockfed.protocol.")
     ]
     values = [
         v for module in [*map(importlib.import_module, names), peers] for v in vars(module).values()

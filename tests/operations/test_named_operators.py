@@ -37,6 +37,7 @@ VIEWER_PATHS = OWN_KEY_PATHS | {
     *(f"/v1/operator/{name}" for name in ("status", "latest", "record", "actions", "activity")),
     *(f"/v1/operator/{name}" for name in ("agreement", "dashboard", "statistics", "sites/list")),
     "/v1/operator/operators/list",
+    *("/v1/operator/code/list", "/v1/code/part"),
 }
 
 

@@ -42,10 +42,20 @@ COMMANDS = {
     "site report-statistics": "quality.statistics:report_statistics",
     "site budget": "budget:show_budget",
     "site refresh": "authority.rotation:refresh_site",
+    "site run": "code.site:run_site",
+    "site code show": "code.site:show_code",
+    "site code approve": "code.site:approve_code",
+    "site code revoke": "code.site:revoke_code",
     "site list": "sites:list_sites",
     "site update": "sites:update_site",
     "site quarantine": "quality.agreement:quarantine_site",
     "site revoke": "sites:revoke_sites",
+    "code publish": "code.bundles:publish_code",
+    "code list": "code.bundles:list_code",
+    "code export": "code.bundles:export_code",
+    "code keygen": "code.bundles:create_key",
+    "code sign": "code.bundles:sign_code",
+    "code add-signature": "code.bundles:add_signature",
     "cluster up": "nodes:start_cluster",
     "cluster run": "trial:run_trial",
     "masks init": "masks:create_service",
@@ -94,6 +104,8 @@ GROUP_DESCRIPTIONS = {
     "operator": "Give people their own certificates, as operators or viewers.",
     "authority": "Replace the certificate authority.",
     "site": "Manage the sites, or join as one.",
+    "site code": "Review and approve training code, as a hospital.",
+    "code": "Publish and sign training code.",
     "cluster": "Run the nodes, or a trial of a training script.",
     "masks": "Run the mask service of secure aggregation, as a second organization.",
     "round": "Control the open round.",
@@ -111,10 +123,7 @@ def add_commands(app: typer.Typer, arguments: Sequence[str]) -> None:
     groups = {"": app}
     for command in _select_commands(arguments):
         group_name, _, name = command.rpartition(" ")
-        if group_name not in groups:
-            description = GROUP_DESCRIPTIONS[group_name]
-            groups[group_name] = typer.Typer(help=description, no_args_is_help=True)
-            app.add_typer(groups[group_name], name=group_name, short_help=description)
+        _add_group(groups, group_name)
         try:
             function = pkgutil.resolve_name(f"{__package__}.{COMMANDS[command]}")
         except MissingExtraError as error:
@@ -122,6 +131,15 @@ def add_commands(app: typer.Typer, arguments: Sequence[str]) -> None:
         else:
             summary = (function.__doc__ or "").partition("\n\n")[0]  # the default is truncated
             groups[group_name].command(name, short_help=summary)(function)
+
+
+def _add_group(groups: dict[str, typer.Typer], group_name: str) -> None:
+    if group_name not in groups:
+        parent_name, _, name = group_name.rpartition(" ")
+        _add_group(groups, parent_name)
+        description = GROUP_DESCRIPTIONS[group_name]
+        groups[group_name] = typer.Typer(help=description, no_args_is_help=True)
+        groups[parent_name].add_typer(groups[group_name], name=name, short_help=description)
 
 
 def _select_commands(arguments: Sequence[str]) -> list[str]:

@@ -26,7 +26,7 @@ from blockfed.server.deployment import nodes
 from blockfed.server.monitoring.logs import configure_logging
 from blockfed.site.privacy.mask_setup import parse_public_key
 from blockfed.storage.records import AnyRecord, read_record
-from blockfed.testing.masks import register_local_sites
+from blockfed.trial.masks import register_local_sites
 
 DEFAULT_DIRECTORY = Path(nodes.MASK_SERVICE_DIRECTORY_NAME)
 DEFAULT_RULES = ReleaseRules()

@@ -37,6 +37,13 @@ DataOption = Annotated[
     Path | None, typer.Option("--data", help="Where to keep data. Default: NODE_DIRECTORY/data.")
 ]
 SiteDirectoryArgument = Annotated[Path, typer.Argument(help="The site's directory.")]
+LauncherOption = Annotated[
+    str,
+    typer.Option(
+        help="A command that wraps each job, such as 'sbatch --wait' or 'torchrun --standalone'.",
+        show_default=False,
+    ),
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON value.")]
 TimeoutOption = Annotated[
     float | None, typer.Option(min=0, help="Seconds to keep retrying through an outage.")

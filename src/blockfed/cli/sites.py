@@ -25,10 +25,12 @@ from blockfed.cli.output import (
 )
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.schema import format_names
+from blockfed.operator.code import fetch_site_code
 from blockfed.operator.invitation import check_valid_days, invite_sites, is_invitation_expired
 from blockfed.operator.operator import Operator
 from blockfed.operator.revocation import list_revoked_names, remove_revoked_name
 from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities, read_roster
+from blockfed.protocol.code.records import SiteCode
 from blockfed.protocol.membership import Registry, SiteRecord, SiteState
 from blockfed.storage.files import create_directory, write_file_durably
 
@@ -113,13 +115,22 @@ def list_sites(
     """List the invited, enrolled and revoked sites. The CSV output is a valid roster."""
     with Operator(directory) as operator:
         sites = operator.get_registry(timeout).sites
+        site_code = {} if as_csv else fetch_site_code(operator, timeout)
     if as_json:
-        print_json(sites)
+        print_json([s.model_dump() | _describe_code(site_code.get(s.name)) for s in sites])
     elif as_csv:
         rows = [(format_csv_cell(name), *rest) for name, *rest in map(_format_row, sites)]
         csv.writer(sys.stdout).writerows([COLUMNS, *rows])
+    elif site_code:
+        cells = {n: (c.short_digest, c.rollout_state) for n, c in site_code.items()}
+        code_rows = ((*_format_row(site), *cells.get(site.name, ("", ""))) for site in sites)
+        print_table((*COLUMNS, "code", "code_state"), code_rows)
     else:
         print_table(COLUMNS, map(_format_row, sites))
+
+
+def _describe_code(code: SiteCode | None) -> dict[str, str | None]:
+    return {"code_digest": code.digest, "code_state": code.rollout_state} if code else {}
 
 
 def update_site(

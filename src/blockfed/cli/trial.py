@@ -3,15 +3,17 @@
 import contextlib
 import signal
 import socket
-import sys
 from ipaddress import ip_address
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from blockfed.bundles.bundle import Bundle
+from blockfed.bundles.requirements import find_missing_requirements
+from blockfed.bundles.source import pack_directory
 from blockfed.cli.nodes import LocalRegionsOption, create_node_processes
-from blockfed.cli.options import DEFAULT_DIRECTORY, DirectoryOption, JsonOption
+from blockfed.cli.options import DEFAULT_DIRECTORY, DirectoryOption, JsonOption, LauncherOption
 from blockfed.cli.output import print_result
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.config import list_modalities
@@ -20,8 +22,9 @@ from blockfed.operator.roster import read_roster
 from blockfed.protocol.operators import GET_LATEST
 from blockfed.protocol.rpc import Address, Empty
 from blockfed.server.deployment.nodes import get_listen_host
-from blockfed.testing.masks import LocalOperator
-from blockfed.testing.trial import Trial, enroll_roster
+from blockfed.site.code.job import parse_launcher
+from blockfed.trial.masks import LocalOperator
+from blockfed.trial.runner import CALL_TIMEOUT_SECONDS, Trial, TrialCode, enroll_roster
 
 WORKER_COUNT = 1  # for each worker directory
 PROBE_SECONDS = 1
@@ -29,9 +32,13 @@ START_ATTEMPT_COUNT = 120
 
 
 def run_trial(
-    script: Annotated[Path, typer.Argument(exists=True, dir_okay=False, help="A Python file.")],
+    script: Annotated[Path, typer.Argument(exists=True, help="A Python file, or a directory.")],
     roster: Annotated[Path, typer.Option(exists=True, dir_okay=False, help="As in `site invite`.")],
     arguments: Annotated[list[str] | None, typer.Argument(help="For the script, after --.")] = None,
+    entry: Annotated[
+        str | None, typer.Option(help="With a directory: run its bundle, as in `code publish`.")
+    ] = None,
+    launcher: LauncherOption = "",
     max_concurrent: Annotated[
         int | None,
         typer.Option(min=1, help="Run only this many jobs at once, each for one update."),
@@ -44,6 +51,10 @@ def run_trial(
 
     It starts the nodes unless they run. A job finds its directory in BLOCKFED_SITE_DIRECTORY.
     """
+    if script.is_dir() != (entry is not None):
+        raise ConfigurationError("give either a Python file, or a directory and its --entry")
+    source = script if entry is None else _pack_bundle(script, entry, not launcher)
+    code = TrialCode(source, parse_launcher(launcher), arguments or ())
     for number in (signal.SIGTERM, signal.SIGHUP):  # so that the jobs can save their progress
         if signal.getsignal(number) is not signal.SIG_IGN:  # as under nohup
             signal.signal(number, signal.default_int_handler)
@@ -52,8 +63,9 @@ def run_trial(
         _start_nodes(operator, resources, regions or [])
         modalities = list_modalities(operator.fetch_layout(None).schema.blocks)
         entries = read_roster(roster, modalities, (s.name for s in operator.get_registry().sites))
-        command = [sys.executable, str(script), *(arguments or ())]
-        jobs = enroll_roster(operator, entries, command)
+        jobs = enroll_roster(operator, entries, code)
+        if isinstance(source, Bundle):
+            operator.publish_code(source, timeout=CALL_TIMEOUT_SECONDS)
         trial = Trial(operator, jobs, max_concurrent, lambda text: typer.echo(text, err=True))
         resources.callback(trial.stop_jobs)
         status = trial.run()
@@ -68,6 +80,13 @@ def run_trial(
     )
     if names := [name for name, exit_status in exit_statuses.items() if exit_status]:
         raise BlockfedError(f"{script} failed at {format_names(names)}")
+
+
+def _pack_bundle(directory: Path, entry: str, checks_requirements: bool) -> Bundle:
+    bundle = pack_directory(directory, entry).bundle
+    if checks_requirements and (missing := find_missing_requirements(bundle.manifest.requirements)):
+        raise ConfigurationError(f"{directory} needs {', '.join(missing)}")
+    return bundle
 
 
 def _start_nodes(

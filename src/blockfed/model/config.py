@@ -65,6 +65,10 @@ class RoundConfig(Record):
     min_table_examples: Count = 16384  # for a block that reads only modalities with a token table
     # For the other blocks that such a modality reaches. `init` stores the default.
     min_mixed_examples: Annotated[Count | None, OMIT_IF_NONE] = None
+    # Refuses the updates of other code once a bundle is published, which exposes outdated scripts.
+    # It is off because a site's training then stops counting until it approves each new bundle;
+    # turn it on if old code must not count. See journal/code-delivery.md.
+    require_current_bundle: Annotated[bool, OMIT_IF_EMPTY] = False
 
     @property
     def default_mixed_examples(self) -> int:

@@ -26,6 +26,7 @@ READ_PATHS = frozenset(
         *("/v1/operator/status", "/v1/operator/latest", "/v1/operator/record"),
         *("/v1/operator/actions", "/v1/operator/activity", "/v1/operator/agreement"),
         *("/v1/operator/dashboard", "/v1/operator/statistics", "/v1/operator/sites/list"),
+        *("/v1/operator/code/list", "/v1/code/part"),
     }
 )
 # For operators of the study.
@@ -36,6 +37,7 @@ STUDY_PATHS = frozenset(
         *("/v1/operator/close", "/v1/operator/pause", "/v1/operator/finish"),
         *("/v1/operator/rollback", "/v1/operator/pin", "/v1/operator/name"),
         *("/v1/operator/settings", "/v1/operator/capacity", "/v1/operator/chunks/put"),
+        *("/v1/operator/code/publish", "/v1/operator/code/sign"),
         *(
             "/v1/operator/extension/check",
             "/v1/operator/extension/commit",

@@ -12,8 +12,11 @@ from pydantic import JsonValue
 from blockfed.model.evaluation import Summaries, format_site_values
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
+from blockfed.operator.audit import list_actions
+from blockfed.operator.code import RolloutGroup, fetch_site_code, group_rollout
 from blockfed.operator.lineage import list_counted_updates, list_untrained_blocks, walk_lineage
 from blockfed.operator.session import OperatorSession
+from blockfed.protocol.code.records import PUBLISH_COMMAND
 
 
 @dataclass(frozen=True)
@@ -38,6 +41,12 @@ class ScriptSummary:
     site_count: int
     update_count: int
     sites: list[str]  # empty if the card omits site names
+    is_bundle: bool = False  # the operator has published it
+
+    def format_row(self) -> tuple[object, ...]:
+        kind = self.digest and ("bundle" if self.is_bundle else "script")
+        counts = self.site_count, self.update_count
+        return self.digest or "not reported", *counts, ", ".join(self.sites), kind
 
 
 @dataclass(frozen=True)
@@ -72,6 +81,7 @@ class ModelCard:
     untrained_blocks: list[str] = field(default_factory=list)  # with their initial parameters
     hyperparameters: list[HyperparameterRange] = field(default_factory=list)  # oldest first
     scripts: list[ScriptSummary] = field(default_factory=list)
+    rollout: list[RolloutGroup] = field(default_factory=list)  # when the card was written
     excluded_report_counts: dict[str, int] = field(default_factory=dict)  # by metric
 
     def render_markdown(self) -> str:
@@ -107,14 +117,13 @@ class ModelCard:
                 ),
             ),
             "## Training scripts",
-            "Each site reported the SHA-256 of its own script.",
+            "Each site reported the digest of its own code, which shows mistakes, but not a "
+            "dishonest site. A bundle's digest covers all of its files; a script's, only that one.",
             _render_table(
-                ("Digest", "Sites", "Updates", "Site names"),
-                (
-                    (s.digest or "not reported", s.site_count, s.update_count, ", ".join(s.sites))
-                    for s in self.scripts
-                ),
+                ("Digest", "Sites", "Updates", "Site names", "Kind"),
+                (s.format_row() for s in self.scripts),
             ),
+            *self._render_rollout(),
             "## Blocks",
             "The counts cover the whole lineage. An example counts once in each update.",
             _render_table(
@@ -157,6 +166,18 @@ class ModelCard:
                 parts.append(f"### Contributors to {_escape_text(name)}")
                 parts.append(_render_table(("Site", "Updates", "Examples"), rows))
         return "\n\n".join(parts) + "\n"
+
+    def _render_rollout(self) -> list[str]:
+        if not self.rollout:
+            return []
+        rows = (
+            (x.state.replace("_", " "), x.digest, x.site_count, ", ".join(x.sites))
+            for x in self.rollout
+        )
+        return [
+            "The rollout of the current bundle, when this card was written:",
+            _render_table(("State", "Runs", "Sites", "Site names"), rows),
+        ]
 
 
 def build_model_card(
@@ -219,6 +240,9 @@ def build_model_card(
             max(round_counts[name], entry.round_count),
         )
 
+    site_code = fetch_site_code(operator, timeout)
+    actions = list_actions(operator, timeout) if site_code else []
+    bundle_digests = [x.arguments["digest"] for x in actions if x.command == PUBLISH_COMMAND]
     has_exclusion = any(exclusion.has_version(number) for exclusion in status.report_exclusions)
     results = operator.get_site_results(number, timeout) if has_exclusion else []
     return ModelCard(
@@ -236,9 +260,16 @@ def build_model_card(
         blocks={name: summarize_block(name, e) for name, e in newest.manifest.blocks.items()},
         hyperparameters=value_ranges[::-1],
         scripts=[
-            ScriptSummary(digest, len(n), n.total(), sorted(n) if has_site_names else [])
+            ScriptSummary(
+                digest,
+                len(n),
+                n.total(),
+                sorted(n) if has_site_names else [],
+                digest in bundle_digests,
+            )
             for digest, n in script_counts.items()
         ],
+        rollout=group_rollout(site_code, has_site_names),
         lost_versions=sorted(lost_numbers),
         untrained_blocks=list_untrained_blocks(
             operator, operator.fetch_layout(timeout), newest, timeout

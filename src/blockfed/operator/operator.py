@@ -28,13 +28,13 @@ from blockfed.model.record import describe_validation_error
 from blockfed.model.schema import format_names
 from blockfed.operator import audit, invitation, lineage, recovery, revocation, rotation
 from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, write_adapters
+from blockfed.operator.code import CodeOperations
 from blockfed.operator.evaluations import EvaluationTable
 from blockfed.operator.extension import extend_model
 from blockfed.operator.model_card import ModelCard, build_model_card
 from blockfed.operator.named_operators import add_operator, list_operators, revoke_operator
 from blockfed.operator.registration import register_sites
 from blockfed.operator.roster import RosterEntry, build_entry
-from blockfed.operator.session import OperatorSession
 from blockfed.operator.statistics import DataCheck, build_data_check
 from blockfed.protocol import membership, operators
 from blockfed.protocol.activity import GET_AGREEMENT, SiteAgreement
@@ -83,7 +83,7 @@ OVERVIEW_POLL_SECONDS = 0.1
 logger = logging.getLogger(__name__)
 
 
-class Operator(OperatorSession):
+class Operator(CodeOperations):
     """Operates the federation whose directory `blockfed init` wrote."""
 
     def check_health(self) -> dict[str, list[str]]:

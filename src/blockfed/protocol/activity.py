@@ -5,6 +5,7 @@ from typing import Annotated
 from pydantic import StringConstraints
 
 from blockfed.model.record import OMIT_IF_EMPTY, Count, Record
+from blockfed.protocol.code.records import SiteCode
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import Refusal, Telemetry, UpdateState
@@ -45,6 +46,7 @@ class SiteActivity(Record):
     release: str | None = None
     telemetry: Telemetry = Telemetry()
     disagreeing_block: str | None = None  # with an alert for its agreement: the worst block
+    code: Annotated[SiteCode | None, OMIT_IF_EMPTY] = None  # None unless a bundle is published
 
 
 class SiteActivities(Record):

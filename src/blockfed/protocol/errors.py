@@ -18,6 +18,7 @@ class RefusalReason(StrEnum):
     DUPLICATE_UPDATE = "duplicate_update"
     STUDY_FINISHED = "study_finished"
     SITE_QUARANTINED = "site_quarantined"
+    UNEXPECTED_CODE = "unexpected_code"  # under `rounds.require_current_bundle`
     NON_FINITE_VALUE = "non_finite_value"
     SCHEMA_MISMATCH = "schema_mismatch"
     BLOCK_NOT_PERMITTED = "block_not_permitted"

@@ -22,6 +22,7 @@ class Feature(Enum):
     """
 
     PEER_PROBES = (6, "probes between workers")
+    CODE_BUNDLES = (6, "a bundle of training code")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

@@ -29,8 +29,8 @@ from blockfed.simulation.regions import LocalRegions
 from blockfed.simulation.remote import accept_site_processes
 from blockfed.simulation.report import Report
 from blockfed.simulation.workload import Workload
-from blockfed.testing.masks import register_local_sites
 from blockfed.transport.leader import LeaderClient
+from blockfed.trial.masks import register_local_sites
 
 SITES_DIRECTORY_NAME = "simulated-sites"
 OPERATOR_TIMEOUT_SECONDS = 60

@@ -13,6 +13,7 @@ from types import TracebackType
 from blockfed.client.session import Session
 from blockfed.errors import BlockfedError
 from blockfed.protocol.study import CLASS_NAME_PATTERN, REPORT_ERROR, ErrorReport
+from blockfed.site.privacy.egress_log import find_records
 from blockfed.site.submission.egress import EgressGuard
 
 REPORT_TIMEOUT_SECONDS = 3
@@ -38,6 +39,17 @@ def report_error(site_directory: str | os.PathLike[str], error: BaseException) -
             session.send_report(report)
     except (BlockfedError, OSError, RuntimeError) as failure:  # no thread starts at the exit
         logger.info("%s was not reported to the operator: %s", report.error_class, failure)
+
+
+class JobFailedError(BlockfedError):
+    """A job has failed before its loop began, or was killed."""
+
+
+def report_job_failure(site_directory: Path, started_at: float) -> None:
+    """Report a failed job, unless it has reported its own exception since that Unix time."""
+    records = find_records(site_directory, '"kind":"error"')
+    if not any(record.time.timestamp() >= started_at for record in records):
+        report_error(site_directory, JobFailedError())
 
 
 class _UncaughtErrors:

@@ -1,4 +1,4 @@
-"""The digest by which an update names the script that trained it."""
+"""The digest by which an update names the script or the bundle that trained it."""
 
 import functools
 import hashlib
@@ -7,16 +7,20 @@ import sys
 from pathlib import Path
 from typing import Literal
 
+from blockfed.bundles.signatures import parse_digest
 from blockfed.errors import ConfigurationError
 
 # A file; None for the program's main file; False for no script.
 TrainingScript = str | os.PathLike[str] | Literal[False] | None
 
+BUNDLE_DIGEST_VARIABLE = "BLOCKFED_BUNDLE_DIGEST"  # `blockfed site run` sets it for its job
 PACKAGE_DIRECTORY_NAMES = frozenset({"site-packages", "dist-packages"})
 
 
 def compute_script_digest(script: TrainingScript) -> str | None:
-    """Return the SHA-256 of the file, as `sha256sum` prints it."""
+    """Return the SHA-256 of the file, as `sha256sum` prints it, or the running bundle's digest."""
+    if bundle_digest := os.environ.get(BUNDLE_DIGEST_VARIABLE):
+        return parse_digest(bundle_digest)
     if script is False:
         return None
     if script is None:

@@ -24,10 +24,10 @@ from blockfed.server.metadata.peers import MemberSpec
 from blockfed.site.privacy.policy import write_default_policy
 from blockfed.storage.model_inputs import read_config
 from blockfed.storage.records import read_record, write_record
-from blockfed.testing.masks import LocalOperator
 from blockfed.testing.ports import HOST, PortReservations
 from blockfed.testing.relay import RegionLink, Relay
 from blockfed.testing.relay_process import SITES
+from blockfed.trial.masks import LocalOperator
 
 START_TIMEOUT_SECONDS = 180
 MASK_NODE_COUNT = 3

@@ -82,7 +82,7 @@ def restore_backup(
     if set(names) - {DRAFT_DIRECTORY_NAME, "lost+found"}:
         raise ConfigurationError(f"{data_directory} is not empty; move it aside first")
     snapshot = read_snapshot(backup_directory)
-    replay = ActionReplay(federation.layout, snapshot)
+    replay = ActionReplay(federation.layout, snapshot, survivor_directory)
     backup_number = replay.state.latest.number
     source = RestoreSource(backup_directory, replay.state.latest, survivor_directory)
     latest = source.latest
@@ -219,7 +219,7 @@ def _build_values(snapshot: Snapshot, replay: ActionReplay) -> dict[str, str]:
         logger.warning(message, format_names([site.name for site in expired_sites]))
     sites = (*replay.sites.values(), *expired_sites)
     values = {k: v for k, v in snapshot.values.items() if not k.startswith(OBSERVATION_PREFIX)}
-    values |= replay.changed_values
+    values |= replay.changed_values | replay.code.select_values(replay.state)
     if replay.state.feature_level < PROTOCOL_VERSION:
         values |= select_lost_workers(snapshot.values)
     return values | {SITE_PREFIX + site.name: site.model_dump_json() for site in sites}

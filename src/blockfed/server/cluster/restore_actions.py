@@ -4,6 +4,7 @@ import json
 import logging
 from collections.abc import Iterable
 from datetime import UTC, datetime
+from pathlib import Path
 from typing import Any
 
 from blockfed.model.evaluation import RequestedEvaluation
@@ -17,6 +18,7 @@ from blockfed.protocol.evaluation import ExclusionChange
 from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.operators import OperatorRecord
 from blockfed.security.authority import generate_credential_id
+from blockfed.server.cluster.restore_code import CODE_COMMANDS, CodeReplay
 from blockfed.server.cluster.restore_source import RestoreSource
 from blockfed.server.coordinator.api import named_operators
 from blockfed.server.coordinator.feature_level import FEATURE_LEVEL_COMMAND
@@ -62,11 +64,14 @@ def format_arguments(action: Action) -> str:
 class ActionReplay:
     """The state and the sites of a snapshot, as later actions change them."""
 
-    def __init__(self, layout: Layout, snapshot: Snapshot) -> None:
+    def __init__(
+        self, layout: Layout, snapshot: Snapshot, survivor_directory: Path | None = None
+    ) -> None:
         self.state = ClusterState.decode(snapshot.values[STATE_KEY])
         site_values = (v for key, v in snapshot.values.items() if key.startswith(SITE_PREFIX))
         self.sites = {site.name: site for site in map(SiteRecord.decode, site_values)}
         self.changed_values: dict[str, str] = {}  # by other key in etcd
+        self.code = CodeReplay(snapshot.values, survivor_directory)
         self._layout = layout
         self._seen_actions = {action.encode() for action in snapshot.actions}
 
@@ -142,6 +147,8 @@ class ActionReplay:
             state = state.replace(evaluation_changes=changes)
         elif command == named_operators.ADD_COMMAND:
             state = state.set_operator(OperatorRecord.decode(json.dumps(arguments)))
+        elif command in CODE_COMMANDS and (new_state := self.code.apply_action(state, action)):
+            state = new_state
         elif command == CAPACITY_COMMAND:
             capacity = WeightCapacity(value=arguments["weight_capacity"])
             self.changed_values[WEIGHT_CAPACITY_KEY] = capacity.model_dump_json()

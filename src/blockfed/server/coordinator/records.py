@@ -9,6 +9,7 @@ Each key has a JSON value:
   that were refused in the last 1,000 rounds
 - `sites/`, `multipliers/`, `budgets/`: Each site's registration, lowered weights and privacy
   charges
+- `code/`: The archives of the bundles that `state` lists
 - `actions/`, `evaluations/`: Entries for the next ledger
 - `version-loss`: The highest committed version that the history lacks. It suspends the service.
 - `observations/`: The dashboard's data
@@ -32,6 +33,7 @@ from blockfed.model.manifest import FinishReason, Manifest, VersionId
 from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Record
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.announcements import Announcement
+from blockfed.protocol.code.records import PublishedBundle
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.masks import Envelope, SectionId
 from blockfed.protocol.membership import RevocationList
@@ -63,6 +65,7 @@ MULTIPLIER_PREFIX = "multipliers/"  # + site: MultiplierHistory
 PERSISTED_PREFIX = "persisted/"  # + site/update ID: PersistedUpdate
 BUDGET_PREFIX = "budgets/"  # + site, and "/" + index for each further page: Charges
 STATISTICS_PREFIX = "statistics/"  # + site: SiteStatistics
+CODE_PREFIX = "code/"  # + bundle digest/index: ArchivePart
 AGREEMENT_PREFIX = "agreement/"  # + shard index: AgreementReport
 OBSERVATION_PREFIX = "observations/"  # + shard name: a part of the ObservationTable
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
@@ -177,6 +180,7 @@ class ClusterState(_StateHeader):
     # By the address of a worker with a region: its group and credential ID.
     worker_groups: Annotated[dict[str, tuple[str, str]], OMIT_IF_EMPTY] = {}
     operators: Annotated[dict[str, OperatorRecord], OMIT_IF_EMPTY] = {}
+    code_bundles: Annotated[tuple[PublishedBundle, ...], OMIT_IF_EMPTY] = ()  # the current one last
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
     versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count
@@ -201,6 +205,10 @@ class ClusterState(_StateHeader):
                 f"only {PROTOCOL_VERSION}; upgrade blockfed on this machine"
             )
         return super().decode(content)
+
+    @property
+    def current_bundle(self) -> PublishedBundle | None:
+        return self.code_bundles[-1] if self.code_bundles else None
 
     @property
     def archived_versions(self) -> set[int]:

@@ -23,6 +23,7 @@ from blockfed.model.record import compute_digest
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
 from blockfed.protocol.activity import GET_AGREEMENT, GET_SITE_ACTIVITY
 from blockfed.protocol.budget import MERGE_CHARGES
+from blockfed.protocol.code import endpoints as code
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
 from blockfed.protocol.masks import GET_MASK_LIMITS
@@ -148,6 +149,11 @@ class Coordinator:
         self.add_route(router, evaluation.SET_EXCLUDED, api.evaluation.set_excluded)
         self.add_route(router, REPORT_STATISTICS, api.statistics.report_statistics)
         self.add_route(router, GET_STATISTICS, api.statistics.get_statistics)
+        self.add_route(router, code.PUBLISH_BUNDLE, api.code.publish_bundle)
+        self.add_route(router, code.ADD_SIGNATURES, api.code.add_signatures)
+        self.add_route(router, code.LIST_BUNDLES, api.code.list_bundles)
+        self.add_route(router, code.GET_ARCHIVE_PART, api.code.get_archive_part)
+        self.add_route(router, code.POLL_CODE, api.code.poll_code)
         self.add_route(router, GET_AGREEMENT, api.agreement.get_agreement)
         self.add_route(router, MERGE_CHARGES, api.budget.merge_charges)
         self.add_route(router, leases.SET_LEASE, api.leases.set_lease)

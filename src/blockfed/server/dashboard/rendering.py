@@ -13,6 +13,7 @@ from blockfed.model.best_versions import Selections
 from blockfed.model.evaluation import Summaries, format_site_values
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.activity import DashboardView, SiteActivities, SiteFilter
+from blockfed.protocol.membership import SiteState
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.server.dashboard.blocks import build_block_rows
@@ -70,6 +71,7 @@ class Overview:
         )
         results = build_results(status, rollbacks, means, old_means, selections)
         curves, omitted_names = select_curves(build_curves(summaries, results, rollbacks))
+        codes = [s.code for s in activities.sites if s.code and s.membership is SiteState.ENROLLED]
         self._context = {
             "status": status,
             "replicas": status.replicas,
@@ -78,6 +80,8 @@ class Overview:
             "round_count": len(recent_rounds),
             "state_counts": {state: state_counts[state] for state in SITE_STATES},
             "attention_count": sum(row.needs_attention for row in self._rows),
+            "bundle_digest": codes[0].current_digest if codes else None,
+            "code_counts": Counter(code.describe_state() for code in codes),
             "results": results,
             "latest": summaries[-1] if summaries else None,
             "unread_ledger_count": unread_ledger_count,

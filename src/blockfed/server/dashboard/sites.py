@@ -27,6 +27,9 @@ REMEDIES = {
     RefusalReason.SITE_QUARANTINED: (
         "Once it is repaired, run `blockfed site quarantine {site} --undo`."
     ),
+    RefusalReason.UNEXPECTED_CODE: (
+        "Ask the site to approve the current bundle, and to use `blockfed site run`."
+    ),
     RefusalReason.NON_FINITE_VALUE: (
         "Ask the site to check its inputs for NaN, and to lower its learning rate or clip its "
         "gradients."
@@ -160,6 +163,7 @@ class SiteRow:
             self.is_budget_low,
             self.error_class,
             self.site.disagreeing_block,
+            self.site.code and self.site.code.is_blocked,
         )
         return self.site.membership is SiteState.ENROLLED and any(causes)
 
@@ -167,7 +171,8 @@ class SiteRow:
     def search_text(self) -> str:
         site, reason = self.site, self.refusal.reason if self.refusal else None
         words = (site.name, self.state, *site.modalities, reason, self.encoding, site.release)
-        return " ".join(filter(None, (*words, self.error_class))).lower()
+        code_words = (site.code.short_digest, site.code.describe_state()) if site.code else ()
+        return " ".join(filter(None, (*words, self.error_class, *code_words))).lower()
 
     def find_contribution(self, block: str) -> Contribution | None:
         """Return the last committed update that had `block`."""

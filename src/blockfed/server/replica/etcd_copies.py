@@ -20,13 +20,14 @@ from blockfed.protocol.statistics import SiteStatistics
 from blockfed.server.coordinator.records import (
     ACTION_PREFIX,
     BUDGET_PREFIX,
+    CODE_PREFIX,
     EVALUATION_PREFIX,
     STATISTICS_PREFIX,
 )
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.records import read_record, write_record
 
-COPIED_PREFIXES = (ACTION_PREFIX, BUDGET_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX)
+COPIED_PREFIXES = (ACTION_PREFIX, BUDGET_PREFIX, CODE_PREFIX, EVALUATION_PREFIX, STATISTICS_PREFIX)
 SUPERSEDED_PREFIX = "superseded/"  # + digest: a lost action, which only the actions' copy has
 MIN_INTERVAL_SECONDS = 0.5
 MAX_BYTES_PER_SECOND = 256 << 10  # of each prefix, so that large evaluations delay no action
@@ -121,7 +122,7 @@ def _select_lost_values(
     ]
     lost_values = {}
     for key, old in stored_values.items():
-        if (new := values.get(key)) == old:
+        if (new := values.get(key)) == old or key.startswith(CODE_PREFIX):  # only retention deletes
             continue
         if new is None and _is_past_action(key, latest_number):
             if action_count is None:

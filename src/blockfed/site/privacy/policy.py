@@ -25,6 +25,7 @@ from blockfed.model.record import (
     describe_validation_error,
 )
 from blockfed.model.schema import TensorKind, format_names
+from blockfed.protocol.code.records import SignerKey
 from blockfed.protocol.masks import Envelope
 from blockfed.protocol.regions import RegionNames
 from blockfed.protocol.sites import Declaration
@@ -45,7 +46,8 @@ EGRESS_STATEMENT = (
     "What leaves a hospital: for each shared block that it trained, the change of the parameters "
     "and the values of the buffers; its counts of examples and steps; the metrics, and the "
     "statistics of its data, that it reports; "
-    "its duty cycle, link rate and any privacy budget; the SHA-256 digest of its training script; "
+    "its duty cycle, link rate and any privacy budget; the SHA-256 digest of its training script "
+    "or bundle, and whether it can run the current bundle; "
     "the class name of an exception that ends a job, never its message; and its name, public key "
     "and protocol messages. Records and private blocks are not sent, nor is the change of a known "
     "lookup table that its policy does not allow. Updates are computed from patient data and can "
@@ -101,6 +103,10 @@ allowed_lookup_tables = []
 # so none is sent while such a server exists. If true, this site accepts that risk.
 # allow_unmasked_sums = true
 
+# The public keys of the reviewers whose signature approves training code for `blockfed site run`.
+# Take them from the reviewers themselves, never from the operator. The default is none.
+# trusted_code_signers = ["0123456789abcdef0123456789abcdef0123456789abcdef0123456789abcdef"]
+
 # Only updates from DP-SGD are sent, up to this total budget, and no metrics. Keep the table last.
 # [differential_privacy]
 # epsilon = 8
@@ -140,6 +146,7 @@ class SitePolicy(Record):
     # Stops the servers from weighting a masked sum so that one site remains.
     max_weight_factor: Annotated[PositiveNumber, Field(ge=1)] = 1
     weight_limit: PositiveNumber | None = None  # the limit that the servers relay is not signed
+    trusted_code_signers: tuple[SignerKey, ...] = ()
     differential_privacy: PrivacyBudget | None = None
 
     def allows_telemetry(self, name: TelemetryName) -> bool:

@@ -7,6 +7,7 @@ from blockfed.protocol.activity import SiteActivities, SiteActivity, SiteAgreeme
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import Telemetry, UpdateState
+from blockfed.server.coordinator.api.code import describe_site_code
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import RefusalRecord
 
@@ -74,6 +75,7 @@ def _describe_site(
         release=observation.release,
         telemetry=observation.telemetry or Telemetry(),
         disagreeing_block=next(iter(alert.blocks)) if alert else None,
+        code=describe_site_code(context.state_store, site.name),
     )
 
 

@@ -13,7 +13,7 @@ from blockfed.protocol.control import (
 )
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
-from blockfed.protocol.versioning import PROTOCOL_VERSION
+from blockfed.protocol.versioning import PROTOCOL_VERSION, Feature
 from blockfed.server.coordinator import records as keys
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
@@ -86,6 +86,8 @@ async def change_settings(context: LeaderContext, peer: Peer, request: SettingsC
         old, state = state.settings, apply_change(context.layout, state, values)
         new = state.settings
         validate_table_statements(context.layout, old, state)
+        if new.rounds.require_current_bundle:
+            state.require_feature(Feature.CODE_BUNDLES)
         if new.encodings and new.encodings != old.encodings:
             is_masked = context.federation.secure_aggregation is not None
             validate_ternary(new.encodings, is_masked)

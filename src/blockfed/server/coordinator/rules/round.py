@@ -30,6 +30,7 @@ from blockfed.protocol.sites import (
 from blockfed.protocol.workers import LastBatchIds
 from blockfed.server.coordinator.records import BatchRecord, ClusterState
 from blockfed.server.coordinator.rules.acceptances import Acceptance
+from blockfed.server.coordinator.rules.code_bundles import check_declared_code
 from blockfed.server.coordinator.rules.encodings import check_upload_encoding
 from blockfed.server.coordinator.rules.guard import OutlierFilter
 from blockfed.server.coordinator.rules.lifecycle import Event, UpdateTable
@@ -198,6 +199,7 @@ class OpenRound:
         return self._check_base(state, site, declaration, base_digest) or select_refusal(
             [
                 self._check_study(),
+                check_declared_code(state, declaration),
                 self._check_block_names(declaration),
                 check_upload_encoding(self.layout, state, declaration),
                 self._check_blocks(site, declaration.example_counts),

@@ -17,6 +17,7 @@ from typing import NoReturn
 from blockfed.model.record import Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.activity import Contribution
+from blockfed.protocol.code.records import CodeReport
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.operators import LostWorker
 from blockfed.protocol.sites import Telemetry
@@ -48,6 +49,9 @@ class SiteObservation:
     used_regions: tuple[str, ...] = ()  # of all of its transfers
     allowed_regions: tuple[str, ...] | None = None  # as of its last request for an upload
     telemetry: Telemetry | None = None
+    script_digest: str | None = None  # of the newest of `contributions`
+    code_report: CodeReport | None = None
+    code_report_time: int | None = None  # Unix time
     contributions: tuple[Contribution, ...] = ()  # as in `SiteActivity`
 
     def add_contribution(self, new: Contribution) -> None:
@@ -105,7 +109,9 @@ class ObservationTable:
                 encoding=update.encoding,
                 buffer_only_blocks=tuple(update.buffer_only_blocks),
             )
-            self.sites[update.site].add_contribution(contribution)
+            (site := self.sites[update.site]).add_contribution(contribution)
+            if site.contributions[0].version_number == manifest.number:
+                site.script_digest = update.script_digest
 
     def encode_cluster_shard(self, workers: Iterable[WorkerInfo]) -> bytes:
         """Return the shard for a snapshot, in which `workers` are lost until they report again."""

@@ -55,6 +55,7 @@ from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
 from blockfed.server.coordinator.state.agreements import AgreementTable
 from blockfed.server.coordinator.state.audit import check_readable, decode_action, list_new_actions
 from blockfed.server.coordinator.state.charges import store_charges
+from blockfed.server.coordinator.state.code_archives import CodeArchives
 from blockfed.server.coordinator.state.evaluations import Comparison, EvaluationHistory
 from blockfed.server.coordinator.state.history import VersionHistory, find_outcome
 from blockfed.server.coordinator.state.lease_timer import LeaseTimer
@@ -149,6 +150,7 @@ class StateStore:
         self.epoch = leadership.epoch
         self.observations = ObservationTable({})
         self.agreements = AgreementTable()
+        self.code_archives = CodeArchives(store, leadership, lambda: self.state)
         self._store = store
         self._leadership = leadership
         self._secure_aggregation = secure_aggregation

@@ -1,13 +1,11 @@
 """Runs a user's training script for each site of a local federation. See journal/local-trial.md."""
 
-import os
-import secrets
-import signal
-import subprocess
 import time
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from pathlib import Path
 
+from blockfed.bundles.bundle import Bundle
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.ledger import HoldReason
 from blockfed.model.schema import format_names
@@ -17,7 +15,9 @@ from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, ClusterStatus, 
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.cluster.worker_node import count_cores
-from blockfed.testing.masks import LocalOperator
+from blockfed.site.code.job import JobOptions, JobProcess
+from blockfed.site.code.store import CodeStore
+from blockfed.trial.masks import LocalOperator
 
 POLL_SECONDS = 0.25
 CALL_TIMEOUT_SECONDS = 120
@@ -27,80 +27,57 @@ IDLE_REASONS = frozenset({HoldReason.TOO_FEW_CONTRIBUTORS, HoldReason.FROZEN})
 MAX_IDLE_ROUNDS = 10  # consecutive ones, each after a new update of every remaining job
 MAX_IDLE_SECONDS = 1800  # after these, a job without an update no longer delays that count
 READER_GRACE_SECONDS = 10  # for read-only jobs to end by themselves, after the last training one
-# Any end of this process ends the script's input. It then kills its process group, and each process
-# that has inherited the job's ID, such as a rank of torchrun in its own session.
-WATCHDOG_SCRIPT = """
-trap '' HUP INT TERM TSTP TTIN TTOU
-read line
-kill -KILL $(grep -lsxzF "$1" /proc/[0-9]*/environ | cut -d/ -f3) 0
-"""
+
+
+@dataclass(frozen=True)
+class TrialCode:
+    """What each site of a trial runs."""
+
+    source: Path | Bundle  # a script runs in place; a bundle, as under `site run`
+    launcher: Sequence[str] = ()
+    arguments: Sequence[str] = ()
 
 
 class SiteJob:
-    def __init__(self, directory: Path, is_read_only: bool, command: Sequence[str]) -> None:
+    def __init__(self, directory: Path, is_read_only: bool, code: TrialCode) -> None:
         self.name, self.is_read_only = directory.name, is_read_only
-        self.log_path = directory / "job.log"
         self.exit_status: int | None = None  # once the script has ended by itself
-        self._directory, self._command = directory, command
-        self._process: subprocess.Popen[bytes] | None = None
-        self._watchdog: subprocess.Popen[bytes]
-        self._kill_at: float | None = None
+        self._store, self._code = CodeStore(directory), code
+        self.log_path = self._store.log_path
+        self._process: JobProcess | None = None
 
     @property
     def is_running(self) -> bool:
         return self._process is not None
 
     def start_process(self, thread_count: int) -> None:
-        environment = {
-            "OMP_NUM_THREADS": str(thread_count),
-            "PYTHONUNBUFFERED": "1",
-            **os.environ,
-            "BLOCKFED_SITE_DIRECTORY": str(self._directory),
-            "BLOCKFED_SITE_NAME": self.name,
-            "BLOCKFED_JOB_ID": (job_id := secrets.token_hex(16)),
-        }
-        self._watchdog = subprocess.Popen(
-            ["/bin/sh", "-c", WATCHDOG_SCRIPT, "watchdog", f"BLOCKFED_JOB_ID={job_id}"],
-            stdin=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
-            process_group=0,
+        store, code = self._store, self._code
+        if isinstance(code.source, Bundle):  # the sites of a trial are its user's own
+            store.save_bundle(code.source)
+            store.approve_bundle(code.source.digest)
+        self._process = JobProcess(
+            store,
+            code.source.digest if isinstance(code.source, Bundle) else code.source,
+            JobOptions(code.launcher, code.arguments, STOP_TIMEOUT_SECONDS),
+            {"OMP_NUM_THREADS": str(thread_count)},
         )
-        with self.log_path.open("ab") as log:
-            self._process = subprocess.Popen(
-                self._command,
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                env=environment,
-                process_group=self._watchdog.pid,
-            )
 
     def request_stop(self) -> None:
-        if self._process and self._kill_at is None:
-            self._kill_at = time.monotonic() + STOP_TIMEOUT_SECONDS
-            self._process.terminate()
+        if self._process:
+            self._process.request_stop()
 
     def poll_process(self) -> None:
-        if self._process is None:
-            return
-        exit_status = self._process.poll()
-        if self._kill_at is None:
-            self.exit_status = exit_status
-        if exit_status is not None or (self._kill_at and time.monotonic() > self._kill_at):
-            self.kill_process()
+        if self._process and not self._process.poll_process():
+            self.exit_status, self._process = self._process.exit_status, None
 
     def kill_process(self) -> None:
-        """Also end the script's children, such as its data loaders."""
         if self._process:
-            self._watchdog.send_signal(signal.SIGCONT)  # the job may have stopped its group
-            self._watchdog.communicate()
-            self._process.kill()
-            self._process.wait()
-            self._process = self._kill_at = None
+            self._process.kill_process()
+            self._process = None
 
 
 def enroll_roster(
-    operator: LocalOperator, entries: Sequence[RosterEntry], command: Sequence[str]
+    operator: LocalOperator, entries: Sequence[RosterEntry], code: TrialCode
 ) -> list[SiteJob]:
     """The sites of an earlier trial keep their directories, and get the roster's values."""
     sites_directory = operator.directory.absolute() / "sites"
@@ -116,7 +93,7 @@ def enroll_roster(
                 "roster, or create another federation with `blockfed init --directory trial`"
             )
         operator.update_site(**dict(entry), timeout=CALL_TIMEOUT_SECONDS)
-    return [SiteJob(sites_directory / e.name, e.is_read_only, command) for e in entries]
+    return [SiteJob(sites_directory / e.name, e.is_read_only, code) for e in entries]
 
 
 class Trial:

@@ -1,0 +1,1 @@
+"""Training code as immutable bundles: their format, their source directories and signatures."""

@@ -1,0 +1,1 @@
+"""The commands that publish, sign, approve and run training code."""

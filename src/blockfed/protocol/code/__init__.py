@@ -1,0 +1,1 @@
+"""The messages by which the operator publishes training code, and sites fetch it."""

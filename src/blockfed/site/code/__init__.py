@@ -1,0 +1,1 @@
+"""Runs the operator's training code at a hospital, once the hospital has approved it."""
