@@ -17,12 +17,14 @@ from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Address, Network, replace_addresses
-from blockfed.protocol.sites import MAX_DIGESTS_PER_READ, READ_CHUNKS, ChunkRequest, Routing
+from blockfed.protocol.sites import READ_CHUNKS, ChunkRequest, Routing
+from blockfed.transport.request_pipeline import Part, PipelinedBatch, RequestPipeline
 from blockfed.transport.server_links import MAX_REMOTE_STREAM_COUNT
 from blockfed.transport.transfers import MAX_PARALLEL_STREAMS, run_transfers
 from blockfed.transport.work_queue import Batch
 
 LOCAL_RETRY_SECONDS = 60  # after a failure, until a replica of this region is preferred again
+UNKNOWN_CHUNK_BYTES = 2 << 20  # the assumed size of a revision without a `chunk`
 
 StoreChunk = Callable[[Digest, memoryview], Awaitable[None]]
 
@@ -187,7 +189,9 @@ class _Download:
             await frames.read_header()
 
     async def read_batch(self, address: Address, batch: Batch[Revision], network: Network) -> None:
-        await self.read_revisions(address, batch.list_expected_items(), network, batch.claim_item)
+        extend = batch.take_items if isinstance(batch, PipelinedBatch) else None
+        revisions = batch.list_expected_items()
+        await self.read_revisions(address, revisions, network, batch.claim_item, extend)
 
     async def read_revisions(
         self,
@@ -195,22 +199,48 @@ class _Download:
         revisions: Iterable[Revision],
         network: Network,
         claim: Callable[[Revision], bool] = lambda _: True,
+        take_revisions: Callable[[], Iterable[Revision]] | None = None,
     ) -> None:
         """Read `revisions` from `address`, and remove the intact ones from `remaining`.
 
-        The reply is abandoned at the first revision that `claim` refuses.
+        The reply is abandoned at the first revision that `claim` refuses. Those of
+        `take_revisions` follow in pipelined requests, if the server supports that.
         """
-        requested = {r.digest: r for r in revisions if r.digest in self.remaining}
+        requested: dict[Digest, Revision] = {}
+        plan: list[Revision] = []
+        current: Revision | None = None
+        contents: list[memoryview] = []  # of `current`, whose frames are consecutive
 
-        def claim_digest(digest: Digest) -> bool:
-            return claim(requested[digest])
+        def plan_parts(revisions: Iterable[Revision]) -> list[Part[Revision]]:
+            added = {r.digest: r for r in revisions if r.digest in self.remaining}
+            requested.update(added)
+            plan.extend(planned := list(map(self._select_steps, added.values())))
+            return _list_parts(planned)
 
-        plan = list(map(self._select_steps, requested.values()))
-        await self._read_plan(address, plan, network, claim_digest)
-        unread = [r for r in plan if claim_digest(r.digest) and r.digest in self.remaining]
+        def claim_planned(revision: Revision) -> bool:
+            return claim(requested[revision.digest])
+
+        async def consume_part(revision: Revision, payload: memoryview) -> None:
+            nonlocal current
+            if revision is not current:
+                current = revision
+                contents.clear()
+            contents.append(payload)
+            if len(contents) >= len(revision.steps):
+                content = self._verify_revision(revision, contents)
+                contents.clear()
+                if content is not None and revision.digest in self.remaining:
+                    await self.store(revision.digest, content)
+                    del self.remaining[revision.digest]
+
+        take_parts = (lambda: plan_parts(take_revisions())) if take_revisions else None
+        pipeline = RequestPipeline(claim_planned, consume_part, take_parts)
+        await pipeline.read_parts(network, address, plan_parts(revisions), self.timeout)
+        unread = [r for r in plan if claim_planned(r) and r.digest in self.remaining]
         if unread and any(revision.steps for revision in plan):
-            plan = [revision._replace(steps=()) for revision in unread]
-            await self._read_plan(address, plan, network, claim_digest)
+            parts = _list_parts(revision._replace(steps=()) for revision in unread)
+            pipeline = RequestPipeline(claim_planned, consume_part)
+            await pipeline.read_parts(network, address, parts, self.timeout)
 
     def _select_steps(self, revision: Revision) -> Revision:
         digest, source, chunk, steps, checksum = revision
@@ -220,37 +250,6 @@ class _Download:
             return Revision(digest, source, chunk)
         steps = select_chain(steps, chunk.size, partial(self.bases.has_base, chunk))
         return Revision(digest, source, chunk, steps, checksum)
-
-    async def _read_plan(
-        self,
-        address: Address,
-        plan: list[Revision],
-        network: Network,
-        claim: Callable[[Digest], bool],
-    ) -> None:
-        """Read all steps of each revision of `plan`, or the whole chunk if it has none."""
-        parts = [(r, digest) for r in plan for digest in [s.digest for s in r.steps] or [r.digest]]
-        current: Revision | None = None
-        contents: list[memoryview] = []  # of `current`, whose frames are consecutive
-        for start in range(0, len(parts), MAX_DIGESTS_PER_READ):
-            page = parts[start : start + MAX_DIGESTS_PER_READ]
-            request = ChunkRequest(digests=tuple(digest for _, digest in page))
-            async with network.download(address, READ_CHUNKS, request, self.timeout) as frames:
-                while (header := await frames.read_header()) and header.index < len(page):
-                    if (revision := page[header.index][0]) is not current:
-                        current, contents = revision, []
-                    if not claim(revision.digest):
-                        return
-                    contents.append(await frames.read_payload())
-                    if len(contents) >= len(revision.steps):
-                        content = self._verify_revision(revision, contents)
-                        contents.clear()
-                        if content is not None and revision.digest in self.remaining:
-                            await self.store(revision.digest, content)
-                            del self.remaining[revision.digest]
-                        del content  # the next chunk reuses its memory, which is still cached
-                    if header.index + 1 < len(page) and not claim(page[header.index + 1][0].digest):
-                        return  # without waiting for the slow source's next header
 
     def _verify_revision(self, revision: Revision, contents: list[memoryview]) -> memoryview | None:
         """Return the content of `revision` from its frames, or None if any input is corrupt."""
@@ -272,3 +271,13 @@ class _Download:
             return has_verified_inputs and compute_chunk_checksum(chunk.index, result) == checksum
 
         return rebuild_chunk(base, payloads, digest, is_intact)
+
+
+def _list_parts(plan: Iterable[Revision]) -> list[Part[Revision]]:
+    """Return all steps of each revision of `plan`, or the whole chunk if it has none."""
+    parts: list[Part[Revision]] = []
+    for revision in plan:
+        size = revision.chunk.size if revision.chunk else UNKNOWN_CHUNK_BYTES
+        steps = [Part(revision, step.digest, step.size) for step in revision.steps]
+        parts += steps or [Part(revision, revision.digest, size)]
+    return parts

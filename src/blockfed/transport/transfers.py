@@ -23,6 +23,7 @@ from blockfed.protocol.limits import MAX_PARALLEL_READS
 from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.links.stream_count import MAX_STREAM_COUNT, StreamCountController
+from blockfed.transport.request_pipeline import PipelinedBatch
 from blockfed.transport.threaded import run_transfer
 from blockfed.transport.work_queue import (
     Batch,
@@ -66,8 +67,9 @@ async def run_transfers(
 
     The streams of an address share one queue. With `is_streamed`, a permanent error is raised.
     With it and no proxy, or with a single stream, a batch takes items on demand; else its size is
-    fixed, and shrinks towards the end. If a stream is refused or broken while another to its
-    address runs, that one repeats the batch.
+    fixed, and shrinks towards the end. A download without a connection limit then gets a
+    `PipelinedBatch`. If a stream is refused or broken while another to its address runs, that one
+    repeats the batch.
     With `list_alternates`, other workers take over a straggler's last items.
     After a timeout, `probe_worker` runs at once for every unstarted address of the same node, and
     its own timeout fails that address.
@@ -121,8 +123,25 @@ async def run_transfers(
         if any(queue.items for queue in queues):  # otherwise only a stream's end can return some
             changed.set()
 
+    def get_connection_limit() -> float:
+        return network.pool.limiter.get_limit() if isinstance(network, HttpNetwork) else math.inf
+
+    def create_batch(queue: WorkerQueue[Item], allowed_count: int, limit: float) -> Batch[Item]:
+        max_count = MAX_LIMITED_BATCH_ITEMS if math.isfinite(limit) else math.inf
+        if not is_fixed:
+            return Batch(queue, 1, max_count)
+        # Without a limit, the count may still grow.
+        batch_count = max(2 * allowed_count, MAX_STREAM_COUNT if math.isinf(limit) else 0)
+
+        def get_item_count() -> int:
+            return math.ceil(sum(len(queue.items) for queue in queues) / batch_count)
+
+        if is_streamed or math.isfinite(limit):
+            return Batch(queue, len(queue.items), min(max_count, get_item_count()))
+        return PipelinedBatch(queue, get_item_count, lambda: math.isinf(get_connection_limit()))
+
     def start_streams(finished_queues: list[WorkerQueue[Item]]) -> None:
-        limit = network.pool.limiter.get_limit() if isinstance(network, HttpNetwork) else math.inf
+        limit = get_connection_limit()
         # From 3 connections on, one remains for the calls to the leader.
         target_count = controller.stream_count if controller else stream_count
         allowed_count = int(min(target_count, limit - 1 if limit > 2 else limit))
@@ -132,13 +151,7 @@ async def run_transfers(
             if not (queue := _select_queue(queues, finished_queues) or steal_items()):
                 return
             queue.started_at = min(queue.started_at, get_monotonic_time())
-            max_count = MAX_LIMITED_BATCH_ITEMS if math.isfinite(limit) else math.inf
-            if is_fixed:
-                item_count = sum(len(queue.items) for queue in queues)
-                # Without a limit, the count may still grow.
-                batch_count = max(2 * allowed_count, MAX_STREAM_COUNT if math.isinf(limit) else 0)
-                max_count = min(max_count, math.ceil(item_count / batch_count))
-            batch = Batch(queue, len(queue.items) if is_fixed else 1, max_count)
+            batch = create_batch(queue, allowed_count, limit)
             if batch.items:
                 queue.stream_indexes.add(batch.stream_index)
                 send = partial(transfer, queue.address, batch)

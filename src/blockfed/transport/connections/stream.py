@@ -239,6 +239,17 @@ class TlsStream:
         """Call `callback` once if the peer, which is expected to be silent, sends or closes."""
         self._reader.set_callback(callback)
 
+    def watch_disconnection(self, callback: Callable[[], object]) -> None:
+        """Like `start_watching`, but plaintext stays for a later read, and only ends the watch."""
+
+        def check_input() -> None:
+            try:
+                self._receive_plaintext()
+            except ConnectionLostError:
+                callback()
+
+        self.start_watching(check_input)
+
     def stop_watching(self) -> None:
         self._reader.set_callback(None)
 

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator
 from contextlib import asynccontextmanager, nullcontext, suppress
+from functools import partial
 from typing import NamedTuple, Self
 
 from cryptography import x509
@@ -36,6 +37,7 @@ from blockfed.transport.connections.stream import ConnectionLostError, TlsStream
 from blockfed.transport.http import framing
 from blockfed.transport.http.body import BodyReader
 from blockfed.transport.http.heads import Head, read_head
+from blockfed.transport.http.pipeline import Exchange, PipelinedReader
 from blockfed.transport.http.pool import ConnectionPool, PollEvictedError
 from blockfed.transport.http.upload_body import UploadBody
 from blockfed.transport.http.upload_progress import PROGRESS_HEADER
@@ -135,8 +137,8 @@ class HttpNetwork:
         while True:
             with suppress(PollEvictedError):
                 post = self._post_request(address, endpoint, request, None, timeout, delay_seconds)
-                async with post as body:
-                    reply = await _read_reply(body, endpoint.reply_type)
+                async with post as exchange:
+                    reply = await _read_reply(exchange.body, endpoint.reply_type)
                 if isinstance(reply, VersionOffer):  # a site's first request has the default
                     self.pool.path.idle_timeout_factor = reply.poll_seconds / POLL_SECONDS
                 return reply
@@ -151,15 +153,22 @@ class HttpNetwork:
         frames: AsyncIterable[Frame],
         timeout: float,
     ) -> Reply:
-        async with self._post_request(address, endpoint, request, frames, timeout) as body:
-            return await _read_reply(body, endpoint.reply_type)
+        async with self._post_request(address, endpoint, request, frames, timeout) as exchange:
+            return await _read_reply(exchange.body, endpoint.reply_type)
 
     @asynccontextmanager
     async def download(
         self, address: Address, endpoint: Download[Request], request: Request, timeout: float
     ) -> AsyncIterator[FrameReader]:
-        async with self._post_request(address, endpoint, request, None, timeout) as body:
-            yield framing.BodyFrameReader(body, is_download=True)
+        def encode_request(next_request: Record) -> bytes:
+            self._check_revocation(exchange.stream)
+            message = next_request.encode()
+            return _encode_head(address, endpoint, _format_length(message)) + message
+
+        async with self._post_request(address, endpoint, request, None, timeout) as exchange:
+            check_reply = partial(self._check_reply, address, endpoint, exchange)
+            round_trip_seconds = self.pool.path.scale_handshake_seconds(0.5)  # also beyond a proxy
+            yield PipelinedReader(exchange, encode_request, check_reply, round_trip_seconds)
 
     @asynccontextmanager
     async def _post_request(
@@ -170,8 +179,8 @@ class HttpNetwork:
         frames: AsyncIterable[Frame] | None,
         timeout: float,
         reserved_seconds: float = 0,
-    ) -> AsyncIterator[BodyReader]:
-        """Yield the body of a successful reply. If it is read to its end, the stream is pooled."""
+    ) -> AsyncIterator[Exchange]:
+        """Yield a successful reply. If it is read to its end, the stream is pooled."""
         message = request.encode()
         description = f"the message for {endpoint.path}"
         framing.check_size(description, len(message), endpoint.max_request_bytes)
@@ -180,7 +189,7 @@ class HttpNetwork:
         stream, head = await self._start_request(
             address, endpoint, upload or message, timeout, policy
         )
-        body = None
+        exchange = None
         try:
             if not isinstance(endpoint, Call):
                 self._configure_transfer(stream)
@@ -189,20 +198,31 @@ class HttpNetwork:
                 is_sent = await upload.send_remainder(stream)
                 while head.is_interim:
                     head = await read_head(stream, is_reply=True)
-            check_server_version(address, head)
-            body = BodyReader(stream, head, on_end=lambda: None)
-            if head.status != 200:
-                content = await framing.read_whole_body(body, "an error", framing.MAX_ERROR_BYTES)
-                error = framing.decode_error(content)
-                is_forbidden = error.code is ErrorCode.FORBIDDEN and endpoint != RENEW_CERTIFICATE
-                if is_forbidden and self.credentials.is_being_replaced(stream.context):
-                    raise RequestError(ErrorCode.UNAVAILABLE, f"during a renewal: {error.detail}")
-                raise error
-            yield body
+            exchange = Exchange(stream, head)
+            await self._check_reply(address, endpoint, exchange)
+            yield exchange
         finally:
-            is_finished = body is not None and body.is_finished and is_sent
-            is_closing = head.headers.get(b"connection") == b"close"
-            self.pool.release_stream(address, stream, is_finished and not is_closing)
+            is_reusable = exchange is not None and exchange.is_reusable and is_sent
+            self.pool.release_stream(address, stream, is_reusable)
+
+    async def _check_reply(
+        self, address: Address, endpoint: Endpoint[Request], exchange: Exchange
+    ) -> None:
+        """Raise the error that the current reply of `exchange` contains, if any."""
+        check_server_version(address, exchange.head)
+        if exchange.head.status == 200:
+            return
+        content = await framing.read_whole_body(exchange.body, "an error", framing.MAX_ERROR_BYTES)
+        error = framing.decode_error(content)
+        is_forbidden = error.code is ErrorCode.FORBIDDEN and endpoint != RENEW_CERTIFICATE
+        if is_forbidden and self.credentials.is_being_replaced(exchange.stream.context):
+            raise RequestError(ErrorCode.UNAVAILABLE, f"during a renewal: {error.detail}")
+        raise error
+
+    def _check_revocation(self, stream: TlsStream) -> None:
+        """Call it for each request, because the connection may precede a revocation."""
+        if stream.server:
+            self.revoked_servers.check_server(stream.server, stream.label)
 
     async def _start_request(
         self,
@@ -245,14 +265,10 @@ class HttpNetwork:
         if isinstance(content, UploadBody):
             headers, message = UPLOAD_HEADERS + PROGRESS_HEADER * is_site, b""
         else:
-            headers, message = f"Content-Length: {len(content)}\r\n", content
-        head = (
-            f"POST {endpoint.path}?{VERSION_QUERY} HTTP/1.1\r\n"
-            f"Host: {get_server_name(address)}\r\n{headers}\r\n"
-        ).encode()
+            headers, message = _format_length(content), content
+        head = _encode_head(address, endpoint, headers)
         try:
-            if stream.server:  # for each request, because the connection may precede a revocation
-                self.revoked_servers.check_server(stream.server, stream.label)
+            self._check_revocation(stream)
             with suppress(ConnectionLostError):  # the read finds the reply or the cause
                 # On a long path, one packet for both slows the upload (journal/flat-requests.md).
                 if isinstance(content, UploadBody) and is_site and not self.has_long_path():
@@ -268,6 +284,17 @@ class HttpNetwork:
         except BaseException:
             self.pool.release_stream(address, stream, is_reusable=False)
             raise
+
+
+def _format_length(message: bytes) -> str:
+    return f"Content-Length: {len(message)}\r\n"
+
+
+def _encode_head(address: Address, endpoint: Endpoint[Request], headers: str) -> bytes:
+    return (
+        f"POST {endpoint.path}?{VERSION_QUERY} HTTP/1.1\r\n"
+        f"Host: {get_server_name(address)}\r\n{headers}\r\n"
+    ).encode()
 
 
 def _select_slot_policy(

@@ -103,8 +103,10 @@ class RequestHandler:
             await CALL_QUEUE.acquire_slot()
         if head.expects_continue:
             await self._stream.write(CONTINUE_HEAD)
-        # After its request a caller is silent, so any input means that it has disconnected.
-        watch_caller = partial(self._stream.start_watching, self._cancel)  # no cycle with `self`
+        # Only downloads are pipelined. Any other input means that the caller has disconnected.
+        is_download, stream = isinstance(endpoint, Download), self._stream
+        start_watch = stream.watch_disconnection if is_download else stream.start_watching
+        watch_caller = partial(start_watch, self._cancel)  # no cycle with `self`
         self._body = body = BodyReader(self._stream, head, watch_caller)
         is_upload = isinstance(endpoint, Upload)
         read_message = framing.read_prefixed_message if is_upload else framing.read_whole_body

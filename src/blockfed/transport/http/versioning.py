@@ -49,10 +49,14 @@ def check_caller_version(peer: Peer, query: str) -> Peer:
     return peer
 
 
+def parse_server_version(head: Head) -> tuple[str, int]:
+    """Return the release and the protocol version in the `head` of a reply."""
+    return parse_version(head.headers.get(b"blockfed-version", b"").decode("latin-1"))
+
+
 def check_server_version(address: Address, head: Head) -> None:
     """Raise if the reply with `head` comes from a server that is too old."""
-    value = dict(head.headers).get(b"blockfed-version", b"")
-    check_protocol_version(f"server {address}", *parse_version(value.decode("latin-1")))
+    check_protocol_version(f"server {address}", *parse_server_version(head))
 
 
 @functools.lru_cache(maxsize=MAX_LOGGED_CALLERS)
