@@ -71,7 +71,7 @@ class OneChunkFederation:
         cache = VersionCache(self.directory, self.layout, self.verified)
 
         async def preload_bases():  # `asyncio.run` joins the thread
-            cache.start_preloading()
+            cache.take_preloader(is_waiting=True)
 
         if is_preloaded:
             asyncio.run(preload_bases())

@@ -308,6 +308,9 @@ class SimulatedNetwork:
     async def call(self, address, endpoint, request, timeout):
         return await self.upload(address, endpoint, request, None, timeout)
 
+    def has_long_path(self):
+        return False
+
     async def probe_port(self, address, timeout):
         fabric, target = self._fabric, self._fabric.nodes[address.node]
         link = self._node, target

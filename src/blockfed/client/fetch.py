@@ -21,6 +21,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import NoReturn, Protocol
 
+from blockfed.client.early_connections import EarlyConnector
 from blockfed.client.leases import VersionLease
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
@@ -161,6 +162,7 @@ class VersionFetcher:
         self._highest_offered_number = 0
         self._highest_offer: _Offer | None = None
         self.last_error: RequestError | None = None
+        self.connector = EarlyConnector(leader)
         self._leader = leader
         self._profile = profile
         self._downloader = ChunkDownloader(
@@ -273,6 +275,8 @@ class VersionFetcher:
             highest_seen=self.highest_seen,
             known_digest=previous.version.digest if previous else None,
         )
+        if after is not None and after >= self._highest_offered_number:
+            self.connector.start_waiting()
         try:
             while (reply := await self._poll_version(request)).digest is None:
                 pass
@@ -280,6 +284,10 @@ class VersionFetcher:
             if error.code is ErrorCode.NOT_FOUND:
                 raise VersionUnavailableError(error.detail) from None
             raise
+        finally:
+            self.connector.stop_waiting()
+        if reply.routing:
+            self.connector.worker_addresses = reply.routing.addresses
         self.modalities, self.feature_level = reply.modalities, reply.feature_level
         if previous and reply.digest == previous.version.digest:
             offer = replace(previous, routing=reply.routing)

@@ -1,5 +1,6 @@
 """What one fetch leaves for the next one in the same process. See journal/site-fetch.md."""
 
+import asyncio
 import contextlib
 import os
 import threading
@@ -35,6 +36,7 @@ class BasePreloader:
     """
 
     def __init__(self, path: Path, layout: Layout, checksums: dict[int, int]) -> None:
+        self.is_started = False
         self._path = path
         self._layout = layout
         self._checksums = checksums
@@ -43,8 +45,12 @@ class BasePreloader:
         self._is_stopped = False
         self._lock = threading.Lock()
 
-    def is_worthwhile(self) -> bool:
-        return self._layout.size >= MIN_PRELOADED_CHUNK_BYTES * len(self._layout.chunks)
+    def start(self) -> None:
+        """Run `load_chunks` on a thread, unless it has started or the chunks are small."""
+        is_worthwhile = self._layout.size >= MIN_PRELOADED_CHUNK_BYTES * len(self._layout.chunks)
+        if is_worthwhile and not self.is_started:
+            asyncio.get_running_loop().run_in_executor(None, self.load_chunks)
+        self.is_started = True
 
     def load_chunks(self) -> None:
         """Run until `stop`. Any process may change the file, so each chunk is checked."""

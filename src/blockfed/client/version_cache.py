@@ -116,12 +116,11 @@ class VersionCache:
         self._verified_indexes: set[int] = set()  # whose memory was last filled from `verified`
         self._eviction_lock = threading.Lock()
 
-    def start_preloading(self) -> None:
+    def take_preloader(self, is_waiting: bool) -> None:
         """Use a wait for the next version. Only the first of repeated waits does so."""
-        preloader, self.verified.preloader = self.verified.preloader, None
-        if preloader and preloader.is_worthwhile():
-            self._preloader = preloader
-            asyncio.get_running_loop().run_in_executor(None, preloader.load_chunks)
+        if (preloader := self.verified.preloader) and (is_waiting or preloader.is_started):
+            self._preloader, self.verified.preloader = preloader, None
+            preloader.start()
 
     async def begin_version(
         self, version: VersionId, manifest: Manifest, chunks: Sequence[Chunk]

@@ -191,6 +191,12 @@ class Network(Protocol):
     async def probe_port(self, address: Address, timeout: float) -> bool:
         """Return whether a new, direct TCP connection opens. It sends nothing."""
 
+    def has_long_path(self) -> bool:
+        """Return whether the servers may be outside this machine's datacenter."""
+
+    def open_idle_connections(self, address: Address, count: int) -> None:
+        """Start to connect, so that `count` later requests need no handshake. It never fails."""
+
 
 class Router:
     """The serving side: the handlers of one process, and its check of each caller."""

@@ -5,7 +5,7 @@ upload two, and a new connection two more.
 """
 
 import asyncio
-from collections import Counter
+from collections import defaultdict
 from collections.abc import AsyncIterable, AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -24,6 +24,7 @@ from blockfed.protocol.rpc import (
     Request,
     Upload,
 )
+from blockfed.transport.sockets import LONG_ROUND_TRIP_SECONDS
 
 HANDSHAKE_ROUND_TRIPS = 2  # TCP and TLS 1.3
 # Whole frames are paced, so a server sees nothing between two of them, whereas a real slow link
@@ -71,7 +72,8 @@ class LinkNetwork:
         self.stream_timeout_count = 0
         self._network = network
         self._round_trip_seconds = link.round_trip_seconds if link else 0
-        self._idle_connections: Counter[Address] = Counter()
+        # The times at which the handshakes of the idle connections end.
+        self._idle_connections: defaultdict[Address, list[float]] = defaultdict(list)
         stream_limit = link.bytes_per_second * MAX_FRAME_GAP_SECONDS / frame_bytes if link else 1e9
         self._streams = asyncio.Semaphore(max(1, int(stream_limit)))
 
@@ -81,6 +83,15 @@ class LinkNetwork:
 
     def clear_connections(self) -> None:
         self._idle_connections.clear()
+
+    def has_long_path(self) -> bool:
+        return self._round_trip_seconds > LONG_ROUND_TRIP_SECONDS or self._network.has_long_path()
+
+    def open_idle_connections(self, address: Address, count: int) -> None:
+        ready_times = self._idle_connections[address]
+        ready_at = get_monotonic_time() + HANDSHAKE_ROUND_TRIPS * self._round_trip_seconds
+        ready_times[:0] = [ready_at] * (count - len(ready_times))
+        self._network.open_idle_connections(self._map_address(address), count)
 
     async def call(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
@@ -144,12 +155,12 @@ class LinkNetwork:
     @asynccontextmanager
     async def _acquire_connection(self, address: Address) -> AsyncIterator[None]:
         """Charge a handshake unless an earlier request to `address` left a connection idle."""
-        if self._idle_connections[address]:
-            self._idle_connections[address] -= 1
-        else:
+        if not (ready_times := self._idle_connections[address]):
             await self._wait_round_trips(HANDSHAKE_ROUND_TRIPS)
+        elif (seconds := ready_times.pop() - get_monotonic_time()) > 0:
+            await asyncio.sleep(seconds)
         yield
-        self._idle_connections[address] += 1
+        self._idle_connections[address].append(0)
 
     def _map_address(self, address: Address) -> Address:
         port = self._ports.get(address.port)

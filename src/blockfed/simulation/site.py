@@ -167,6 +167,7 @@ class SimulatedSite:
             submitted_at=self._clock.get_time(),
             training_started_at=self._training_started_at or start.start_at,
         )
+        self._fetcher.connector.connect_for_upload()
         update = await self._build_update()
         try:
             sender = await self._upload_update(update)

@@ -230,6 +230,13 @@ class Client(SiteReader):
         )
         return self.run_coroutine(fetch, timeout)
 
+    def prepare_fetch(self) -> None:
+        """Connect for the next version, and read the last one into its memory, in the background.
+
+        Call it before `Submission.wait` if a fetch follows. `wait_for_version` does the same.
+        """
+        self._start_coroutine(self._site.prepare_fetch())
+
     def start_fetch(
         self,
         after: int | None = None,

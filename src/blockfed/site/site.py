@@ -106,6 +106,10 @@ class Site:
 
     async def close(self) -> None:
         self._is_closed = True
+        if self._fetcher:
+            self._fetcher.connector.stop_waiting()
+        if self._verified.preloader:
+            self._verified.preloader.stop()
         if self._storing_tasks:
             await asyncio.wait(self._storing_tasks, timeout=STORE_GRACE_SECONDS)
         await cancel_tasks(self._storing_tasks)
@@ -121,6 +125,13 @@ class Site:
     async def attach_ledger(self, ledger: BudgetLedger) -> None:
         await ledger.synchronize_charges(self._leader)
         self._ledger = ledger
+
+    async def prepare_fetch(self) -> None:
+        """Start what a fetch does while it waits for the next version."""
+        if self._verified.preloader:
+            self._verified.preloader.start()
+        if self._fetcher:
+            self._fetcher.connector.start_waiting()
 
     async def fetch_version(
         self,
@@ -143,8 +154,7 @@ class Site:
             fetcher.highest_seen = read_highest_version(self._directory)
             cache = VersionCache(self._directory / "cache", profile.layout, self._verified)
             try:
-                if after is not None:
-                    cache.start_preloading()
+                cache.take_preloader(is_waiting=after is not None)
                 version, manifest = await fetcher.fetch_version(
                     cache, select_blocks, number=number, after=after, on_progress=on_progress
                 )
@@ -237,6 +247,8 @@ class Site:
     ) -> PendingUpdate:
         """Put the update in the outbox and start to send it. Raises if its tensors have a fault."""
         await run_until_cancelled(self.get_profile(), is_cancelled)
+        if self._fetcher:
+            self._fetcher.connector.connect_for_upload()
         if absent_blocks := example_counts.keys() - base.block_revisions.keys():
             absent_blocks &= await asyncio.to_thread(list_sent_blocks, self._directory, base.id)
         if base.file is None or absent_blocks:

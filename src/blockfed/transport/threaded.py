@@ -7,7 +7,8 @@ each frame to another thread would cost as much as it saves.
 import asyncio
 import contextlib
 import threading
-from collections.abc import Callable, Coroutine
+from collections import Counter
+from collections.abc import Callable, Coroutine, Iterable
 from concurrent.futures import Future
 from typing import Any, TypeVar
 
@@ -119,6 +120,17 @@ async def run_transfer(
     if not (isinstance(network, ThreadedNetwork) and network.threads):
         return await transfer(network)
     return await network.select_thread(address, stream_index).run_transfer(transfer)
+
+
+def open_transfer_connections(network: Network, streams: Iterable[tuple[Address, int]]) -> None:
+    """Start to connect for each address and stream index, on the thread of its `run_transfer`."""
+    if not (isinstance(network, ThreadedNetwork) and network.threads):
+        for address, count in Counter(address for address, _ in streams).items():
+            network.open_idle_connections(address, count)
+        return
+    counts = Counter((network.select_thread(*stream), stream[0]) for stream in streams)
+    for (thread, address), count in counts.items():
+        thread.loop.call_soon_threadsafe(thread.network.open_idle_connections, address, count)
 
 
 async def wait_for_abandoned_transfers(network: Network) -> None:

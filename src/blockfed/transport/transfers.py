@@ -24,7 +24,7 @@ from blockfed.protocol.rpc import Address, Network
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.links.stream_count import MAX_STREAM_COUNT, StreamCountController
 from blockfed.transport.request_pipeline import PipelinedBatch
-from blockfed.transport.threaded import run_transfer
+from blockfed.transport.threaded import open_transfer_connections, run_transfer
 from blockfed.transport.work_queue import (
     Batch,
     Item,
@@ -52,6 +52,23 @@ def choose_stream_count(load_factor: float) -> int:
     return max(int(STREAMS_PER_LOADED_SITE / load_factor), 1)
 
 
+def prepare_transfers(network: Network, addresses: Sequence[Address], is_upload: bool) -> None:
+    """Start to open the connections of a site's `run_transfers`, and one to every other worker."""
+    stream_count = 0
+    if isinstance(network, HttpNetwork) and addresses:
+        path = network.pool.path
+        stream_count = (path.uploads if is_upload else path.downloads).get_initial_count(
+            path.scale_handshake_seconds(0.5), network.is_sent_by_relay(addresses[0], is_upload)
+        )
+    index_count = max(math.ceil(stream_count / max(len(addresses), 1)), 1)
+    indexes = range(min(index_count, _get_streams_per_worker(network)))
+    open_transfer_connections(network, [(a, index) for index in indexes for a in addresses])
+
+
+def _get_streams_per_worker(network: Network) -> int:
+    return MAX_PARALLEL_READS if isinstance(network, HttpNetwork) and network.has_long_path() else 1
+
+
 async def run_transfers(
     network: Network,
     items_by_address: Mapping[Address, Sequence[Item]],
@@ -77,10 +94,9 @@ async def run_transfers(
     thread that a disk blocks may still run it, until `wait_for_abandoned_transfers` returns.
     On a site's long path, a count that adapts to the throughput replaces `stream_count`.
     """
-    controller: StreamCountController | None = None
-    is_long_path = isinstance(network, HttpNetwork) and network.has_long_path()
-    streams_per_worker = min(streams_per_worker, MAX_PARALLEL_READS if is_long_path else 1)
+    streams_per_worker = min(streams_per_worker, _get_streams_per_worker(network))
     is_fixed = not is_streamed and streams_per_worker > 1
+    controller: StreamCountController | None = None
     if (
         isinstance(network, HttpNetwork)
         and network.credentials.peer.is_external

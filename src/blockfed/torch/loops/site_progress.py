@@ -43,6 +43,7 @@ class SiteProgress:
     def fetch_version(self, after: int | None, is_blocking: bool = True) -> None:
         """Replace `base` with a version that has every final update of the site."""
         session = self.session
+        session.client.prepare_fetch()
         self._wait_for_outcomes(is_blocking)
         started_at = time.monotonic()
         self.base = session.fetch_version(after, session.timeout)

@@ -79,6 +79,7 @@ class BackgroundTransfer:
                     submission.wait_until_accepted()
                     self.upload_seconds = time.monotonic() - started_at
                     self.accepted.set()
+                    self._session.client.prepare_fetch()
                     outcome = wait_for_outcome(submission, None)
                     refusal.is_study_finished = outcome is None
                 # A short update never left the site, so its blocks are kept like held ones.

@@ -122,6 +122,9 @@ class HttpNetwork:
             seconds is not None and seconds > LONG_ROUND_TRIP_SECONDS
         )
 
+    def open_idle_connections(self, address: Address, count: int) -> None:
+        self.pool.open_idle_streams(address, count, self.credentials.context)
+
     def is_sent_by_relay(self, address: Address, is_upload: bool) -> bool:
         """Return whether a proxy or a gateway is the sender on the site's link."""
         host, port = self._gateway or (address.host, address.port)
@@ -237,7 +240,10 @@ class HttpNetwork:
         A pooled connection may have died while idle. Then the request goes to a new one.
         """
         close_count = self.pool.close_count
-        if stream := self.pool.take_idle_stream(address, self.credentials.context):
+        stream = self.pool.take_idle_stream(address, self.credentials.context)
+        if not stream and await self.pool.wait_for_early_stream(address):
+            stream = self.pool.take_idle_stream(address, self.credentials.context)
+        if stream:
             stream.timeout, stream.is_low_priority = timeout, False
             try:
                 return await self._send_head(stream, address, endpoint, content, policy)

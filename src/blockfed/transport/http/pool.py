@@ -9,6 +9,10 @@ An idle connection is closed for any waiting request, and otherwise after 30 s (
 sites), or 2 s under a limit. A long poll is closed for a waiting transfer after 0.25 s, and for a
 call after up to 4 s more. It is then sent again.
 
+A connection that is opened ahead of its request takes no part in the discovery. None is opened
+under a known limit, or beyond the count that a transfer starts with or that was open
+before.
+
 With 4,000 sites, each keeps at most 12 idle connections to workers, of about 0.1 MB at either end.
 """
 
@@ -17,7 +21,10 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from functools import partial
+from itertools import islice
+from operator import countOf
 
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.errors import RequestError, RequestTimeoutError
@@ -63,10 +70,14 @@ class ConnectionPool:
         self._idle_streams: defaultdict[Address, list[TlsStream]] = defaultdict(list)
         self._idle_timers: dict[TlsStream, asyncio.TimerHandle] = {}
         self._active_streams: set[TlsStream] = set()
+        # Those of `open_idle_streams`, and their addresses until a request waits for them.
+        self._early_attempts: dict[asyncio.Task[None], Address | None] = {}
 
     def close(self) -> None:
         """Close every connection. Requests in progress fail."""
         self.close_count += 1
+        for attempt in self._early_attempts:
+            attempt.cancel()
         while self._idle_streams:
             for stream in self._idle_streams.popitem()[1]:
                 self._close_stream(stream)
@@ -90,6 +101,29 @@ class ConnectionPool:
                 return stream
             self._close_stream(stream)
         return None
+
+    def open_idle_streams(self, address: Address, count: int, context: object) -> None:
+        """Start attempts until `count` connections will be idle, while the limiter has slots.
+
+        The idle timeout of those that are already open starts again.
+        """
+        streams = list(islice(iter(partial(self.take_idle_stream, address, context), None), count))
+        for stream in reversed(streams):
+            self.release_stream(address, stream, is_reusable=True)
+        attempt_count = countOf(self._early_attempts.values(), address)
+        for _ in range(count - len(streams) - attempt_count):
+            if slot := self.limiter.acquire_spare_slot():
+                attempt = asyncio.create_task(self._open_early_stream(address, slot))
+                self._early_attempts[attempt] = address
+                attempt.add_done_callback(partial(self._end_early_attempt, slot))
+
+    async def wait_for_early_stream(self, address: Address) -> bool:
+        """Wait briefly for an attempt of `open_idle_streams`. Returns False if there is none."""
+        attempts = (task for task, other in self._early_attempts.items() if other == address)
+        if attempt := next(attempts, None):
+            self._early_attempts[attempt] = None
+            await asyncio.wait([attempt], timeout=self.path.scale_handshake_seconds(2))
+        return attempt is not None
 
     def release_stream(self, address: Address, stream: TlsStream, is_reusable: bool) -> None:
         if is_reusable and stream in self._active_streams:
@@ -192,12 +226,28 @@ class ConnectionPool:
                 limiter.discard_provisional_limit(lowered_generation)  # it did not help
                 raise
             else:
-                limiter.record_connection(slot)
                 stream.timeout = timeout
-                self._slots[stream] = slot
-                self.path.meter.add_stream(stream)
-                self._active_streams.add(stream)
+                self._add_stream(stream, slot)
                 return stream
+
+    async def _open_early_stream(self, address: Address, slot: Slot) -> None:
+        """A failure proves nothing: the request that needs the connection finds its cause."""
+        with suppress(RequestError, TimeoutError):
+            async with asyncio.timeout(seconds := self._get_stall_seconds()):
+                stream = await self._connect(address, seconds, iter(()))
+            self._add_stream(stream, slot)
+            self.release_stream(address, stream, is_reusable=True)
+
+    def _end_early_attempt(self, slot: Slot, attempt: asyncio.Task[None]) -> None:
+        del self._early_attempts[attempt]
+        if not slot.is_open:
+            self.limiter.release_slot(slot)
+
+    def _add_stream(self, stream: TlsStream, slot: Slot) -> None:
+        self.limiter.record_connection(slot)
+        self._slots[stream] = slot
+        self.path.meter.add_stream(stream)
+        self._active_streams.add(stream)
 
     async def _connect_or_probe(
         self, address: Address, slot: Slot, timeout: float, retry_delays: Iterator[float]

@@ -12,6 +12,7 @@ from enum import IntEnum
 from blockfed.protocol.rpc import Address
 from blockfed.transport.links.limit_estimate import LimitEstimate
 
+MIN_SPARE_SLOT_COUNT = 9  # a transfer's first streams, and a call
 PROOF_SECONDS = 10  # for which a successful connection rules out a lower limit
 
 
@@ -57,6 +58,7 @@ class ConnectionLimiter:
         self._slots: dict[Slot, None] = {}  # the least recently used is first
         self._waiters: deque[Slot] = deque()
         self._proven_count, self._proven_at = 0, -math.inf
+        self._peak_count = MIN_SPARE_SLOT_COUNT  # of simultaneous connections
         self._responsive_addresses: deque[Address] = deque(maxlen=2)  # the latest is first
 
     @property
@@ -120,6 +122,8 @@ class ConnectionLimiter:
     def record_connection(self, slot: Slot) -> None:
         with self._lock:
             slot.is_open, slot.is_failing = True, False
+            if len(self._slots) > self._peak_count:
+                self._peak_count = max(self._peak_count, self._count_open_slots())
             if self.has_known_limit:
                 self._estimate.record_open_count(self._count_open_slots())
                 self._apply_estimate()
@@ -160,6 +164,16 @@ class ConnectionLimiter:
             self.release_slot(slot)
             raise
         return slot
+
+    def acquire_spare_slot(self) -> Slot | None:
+        """Return a slot for a connection that no request needs yet, unless it may meet a limit."""
+        with self._lock:
+            self._apply_estimate()
+            if self.has_known_limit or len(self._slots) >= self._peak_count:
+                return None
+            self._slots[slot := Slot(Priority.BACKGROUND)] = None
+            slot.is_failing = True  # it must not count as working if a limit is found meanwhile
+            return slot
 
     def release_slot(self, slot: Slot) -> None:
         with self._lock:

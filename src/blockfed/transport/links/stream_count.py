@@ -68,11 +68,14 @@ class StreamCountController:
         self.stream_count = INITIAL_STREAM_COUNT
         self._confirmed_count = 0  # the last one that gave a gain
 
-    def reset_count(self, round_trip_seconds: float, is_sent_by_relay: bool) -> None:
-        """Select the count with which a transfer starts."""
+    def get_initial_count(self, round_trip_seconds: float, is_sent_by_relay: bool) -> int:
+        """Return the count with which a transfer starts."""
         is_reduced = is_sent_by_relay and round_trip_seconds < MAX_RELAYED_ROUND_TRIP_SECONDS
         initial_count = RELAYED_STREAM_COUNT if is_reduced else INITIAL_STREAM_COUNT
-        self.stream_count = max(initial_count, self._confirmed_count)
+        return max(initial_count, self._confirmed_count)
+
+    def reset_count(self, round_trip_seconds: float, is_sent_by_relay: bool) -> None:
+        self.stream_count = self.get_initial_count(round_trip_seconds, is_sent_by_relay)
 
     async def run(
         self,
