@@ -17,22 +17,35 @@ import sys
 import time
 from collections import deque
 
-TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
+TUNSETIFF, IFF_TUN, IFF_NO_PI, IFF_VNET_HDR = 0x400454CA, 0x1, 0x1000, 0x4000
+TUNSETOFFLOAD, TUN_F_CSUM, TUN_F_TSO4 = 0x400454D0, 0x1, 0x2
 ADDRESSES = ("192.0.2.1", "192.0.2.2")  # of the server and the site
 QUEUE_SECONDS = 0.1
 MTU_BYTES = 1500
 
 
-def create_host(stack: contextlib.ExitStack, namespace: str, address: str) -> int:
-    """Return the descriptor of a TUN device in the new `namespace`."""
+def create_host(
+    stack: contextlib.ExitStack,
+    namespace: str,
+    address: str,
+    mtu_bytes: int = MTU_BYTES,
+    has_offload: bool = False,
+) -> int:
+    """Return the descriptor of a TUN device in the new `namespace`.
+
+    With `has_offload`, a packet has a virtio header, and up to 64 KiB of TCP segments.
+    """
     subprocess.run(["ip", "netns", "add", namespace], check=True)
     stack.callback(subprocess.run, ["ip", "netns", "delete", namespace])
     stack.callback(os.close, device := os.open("/dev/net/tun", os.O_RDWR))
-    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", namespace.encode(), IFF_TUN | IFF_NO_PI))
+    flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR * has_offload
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", namespace.encode(), flags))
+    if has_offload:
+        fcntl.ioctl(device, TUNSETOFFLOAD, TUN_F_CSUM | TUN_F_TSO4)
     subprocess.run(["ip", "link", "set", namespace, "netns", namespace], check=True)
     commands = (
         f"link set lo up\naddress add {address}/24 dev {namespace}\n"
-        f"link set {namespace} mtu {MTU_BYTES} txqueuelen 10000 up\n"
+        f"link set {namespace} mtu {mtu_bytes} txqueuelen 10000 up\n"
     )
     subprocess.run(["ip", "-n", namespace, "-batch", "-"], input=commands, text=True, check=True)
     return device
