@@ -16,6 +16,9 @@ class InstantNetwork:
     def __init__(self):
         self.longest_frame_gap = 0
 
+    def open_idle_connections(self, address, count):
+        pass
+
     async def call(self, address, endpoint, request, timeout):
         return Empty()
 
@@ -84,6 +87,18 @@ def test_only_a_new_connection_pays_for_a_handshake():
     assert [measure_call(), measure_call()] == pytest.approx([0.3, 0.1])
     network.clear_connections()
     assert measure_call() == pytest.approx(0.3)
+
+
+@pytest.mark.parametrize(("delay_seconds", "expected_seconds"), [(0.05, 0.3), (1, 1.1)])
+def test_early_handshake_overlaps_other_work(delay_seconds, expected_seconds):
+    network = LinkNetwork(InstantNetwork(), Link(10_000, 0.1), len(PAYLOAD))
+
+    async def connect_and_call():
+        network.open_idle_connections(ADDRESS, 1)
+        await asyncio.sleep(delay_seconds)
+        await network.call(ADDRESS, GET_PROFILE, Empty(), 10)
+
+    assert measure_virtual_seconds(connect_and_call()) == pytest.approx(expected_seconds)
 
 
 def test_slow_link_does_not_leave_an_open_stream_silent():
