@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address
 from blockfed.transport.http.client import HttpNetwork
@@ -90,6 +91,30 @@ def test_stream_count_grows_while_the_throughput_does(
     assert sorted(recorder.items) == sorted([*range(2000)] * 4)
     path.uploads.reset_count(0, is_sent_by_relay=False)  # discards a step that is not yet confirmed
     assert (path.uploads.stream_count, recorder.peak_count) == (expected_count, expected_peak)
+
+
+@each_mode
+@pytest.mark.parametrize(("window_mib", "expected_count"), [(2, 8), (9.1, 12), (100, 32)])
+def test_transfer_starts_with_a_stream_count_for_the_last_window(
+    tmp_path, monkeypatch, window_mib, expected_count, is_streamed
+):
+    monkeypatch.setattr(stream_count, "MIN_INTERVAL_SECONDS", 60)
+    recorder = Recorder(tmp_path, 4)
+    recorder.groups = dict.fromkeys(recorder.groups, range(2000))
+    path = recorder.network.pool.path
+    path.handshake_seconds, rate = 0.3, window_mib * 2**20 / 0.15
+    monkeypatch.setattr(path.meter, "count_bytes", lambda: rate * get_monotonic_time())
+
+    def measure_stream_count(is_streamed):
+        recorder.peak_count = 0
+        assert recorder.run(is_streamed) == {}
+        return recorder.peak_count
+
+    assert measure_stream_count(is_streamed) == stream_count.INITIAL_STREAM_COUNT
+    rate = 1  # the opposite direction is slow, which only its own first transfer shows
+    assert measure_stream_count(not is_streamed) == expected_count
+    assert measure_stream_count(not is_streamed) == stream_count.INITIAL_STREAM_COUNT
+    assert measure_stream_count(is_streamed) == expected_count
 
 
 @each_mode

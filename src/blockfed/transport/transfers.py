@@ -5,7 +5,8 @@ By kind of path:
 - Short. Streams: One for each worker, up to 8. Congestion control on Linux: CUBIC, or Reno if that
   is forbidden.
 - Long: a round trip above 5 ms, or a proxy. Streams: 8, or 4 if a relay sends and the round trip is
-  below 110 ms. The count doubles up to 16 while that gains 15% and builds no queue. A worker
+  below 110 ms. The count doubles up to 16 while that gains 15% and builds no queue. If the last
+  transfer had over 6 MiB in flight, the count starts in proportion to that, up to 32. A worker
   accepts 8. Congestion control on Linux: Above 5 ms, BBR if it is allowed. After 3% of loss between
   two servers, they use CUBIC.
 """
@@ -227,6 +228,11 @@ async def run_transfers(
     if controller:
         adaptation = controller.run(path.meter, round_trip_seconds, probe_queue, changed.set)
         tasks.append(asyncio.create_task(adaptation))
+        if is_streamed and is_sent_by_relay:  # the proxy's buffers would count as the link's rate
+            controller.window_bytes = 0
+        else:
+            measurement = controller.measure_window(path.meter, round_trip_seconds)
+            tasks.append(asyncio.create_task(measurement))
     try:
         start_streams([])
         while batches or probes:

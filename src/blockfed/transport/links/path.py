@@ -20,6 +20,9 @@ class PathEstimate:
     downloads: StreamCountController = field(default_factory=StreamCountController)
     _lock: threading.Lock = field(default_factory=threading.Lock)  # all threads share one estimate
 
+    def __post_init__(self) -> None:
+        self.uploads.opposite, self.downloads.opposite = self.downloads, self.uploads
+
     def record_connection(self, handshake_seconds: float, statistics: TcpStatistics | None) -> None:
         seconds = statistics.round_trip_seconds if statistics else handshake_seconds / 2
         with self._lock:

@@ -2,8 +2,10 @@
 
 import asyncio
 import threading
+from collections import deque
 from collections.abc import Awaitable, Callable
 from statistics import median
+from typing import NoReturn
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.transport.connections.stream import TlsStream
@@ -13,6 +15,11 @@ INITIAL_STREAM_COUNT = 8
 RELAYED_STREAM_COUNT = 4
 MAX_RELAYED_ROUND_TRIP_SECONDS = 0.11  # above it, slow start costs more than the tail
 MAX_STREAM_COUNT = 16  # leaves a fair share to the hospital's other traffic
+# On a long, fast link a transfer is mostly slow start, and ends before a doubling can be measured.
+# So it starts with one stream for each of these bytes that the last transfer had in flight.
+WINDOW_BYTES_PER_STREAM = 768 << 10
+MAX_WINDOW_STREAM_COUNT = 32
+MIN_WINDOW_SAMPLE_SECONDS = 0.1
 MIN_GAIN = 1.15  # in throughput, for twice the streams
 MAX_QUEUE_FRACTION = 0.15  # of the round trip; a longer queue shows that the link is full
 MIN_INTERVAL_SECONDS = 0.25
@@ -66,16 +73,30 @@ class StreamCountController:
 
     def __init__(self) -> None:
         self.stream_count = INITIAL_STREAM_COUNT
+        self.window_bytes: float | None = None  # the most that the last transfer had in flight
+        self.opposite: StreamCountController | None = None  # stands in before the first transfer
         self._confirmed_count = 0  # the last one that gave a gain
 
     def get_initial_count(self, round_trip_seconds: float, is_sent_by_relay: bool) -> int:
         """Return the count with which a transfer starts."""
         is_reduced = is_sent_by_relay and round_trip_seconds < MAX_RELAYED_ROUND_TRIP_SECONDS
         initial_count = RELAYED_STREAM_COUNT if is_reduced else INITIAL_STREAM_COUNT
-        return max(initial_count, self._confirmed_count)
+        source = self.opposite if self.window_bytes is None and self.opposite else self
+        window_count = int((source.window_bytes or 0) / WINDOW_BYTES_PER_STREAM)
+        return max(initial_count, self._confirmed_count, min(window_count, MAX_WINDOW_STREAM_COUNT))
 
     def reset_count(self, round_trip_seconds: float, is_sent_by_relay: bool) -> None:
         self.stream_count = self.get_initial_count(round_trip_seconds, is_sent_by_relay)
+
+    async def measure_window(self, meter: TrafficMeter, round_trip_seconds: float) -> NoReturn:
+        """Follow one transfer, and set `window_bytes` from its best two consecutive samples."""
+        samples = deque([(get_monotonic_time(), meter.count_bytes())], maxlen=3)
+        peak_rate = 0.0
+        while True:
+            await asyncio.sleep(max(round_trip_seconds, MIN_WINDOW_SAMPLE_SECONDS))
+            samples.append((now := get_monotonic_time(), byte_count := meter.count_bytes()))
+            peak_rate = max(peak_rate, (byte_count - samples[0][1]) / (now - samples[0][0]))
+            self.window_bytes = peak_rate * round_trip_seconds
 
     async def run(
         self,
@@ -105,7 +126,7 @@ class StreamCountController:
             if probe_queue_seconds and await probe_queue_seconds() > max_queue_seconds:
                 await asyncio.sleep(HOLD_INTERVAL_COUNT * interval_seconds)
                 continue
-            self.stream_count = 2 * previous_count
+            self.stream_count = min(2 * previous_count, MAX_STREAM_COUNT)
             on_change()
             if (await measure_traffic())[0] > MIN_GAIN * rate:
                 self._confirmed_count = self.stream_count
