@@ -10,6 +10,7 @@ from safetensors.numpy import save_file
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import MAX_REPLACED_KEY_COUNT, MAX_SITE_COUNT
+from blockfed.model.codec import Encoding
 from blockfed.model.config import MAX_BLOCK_COUNT, MAX_STALENESS_LIMIT, Settings
 from blockfed.model.ledger import Ledger
 from blockfed.model.version import VersionRecord
@@ -27,7 +28,11 @@ from blockfed.server.coordinator.api.certificates import _replace_key
 from blockfed.server.coordinator.records import REFUSAL_PREFIX, BatchRecord, ClusterState
 from blockfed.server.coordinator.rules.acceptances import Acceptance
 from blockfed.server.coordinator.rules.round import OpenRound
-from blockfed.server.coordinator.rules.uploads import PendingUpload, limit_batch
+from blockfed.server.coordinator.rules.uploads import (
+    MAX_BATCH_UPDATES,
+    PendingUpload,
+    limit_batch,
+)
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.metadata.messages import build_transaction_request
@@ -36,6 +41,7 @@ from tests.coordinator.test_guard import LAYOUT, create_sites
 PARENT = VersionRecord.build(None, "0" * 64, {}, Ledger(), 0)
 REFUSAL = build_refusal(RefusalReason.SITE_REVOKED, "the site was revoked")
 LONGEST_FLOAT = -1.2345678901234567e-300
+BATCH_SHAPES = [(1, 0), (1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)]  # block and metric counts
 
 
 class CheckedLeadership:
@@ -77,6 +83,7 @@ def create_uploads(site_count, block_count=1, metric_count=0):
         },
         encoding="bfloat16",
         unchanged_mask="f" * 16 * block_count,
+        script_digest="0" * 64,
     )
     return [PendingUpload(f"{index:064}", declaration, 0) for index in range(site_count)]
 
@@ -90,7 +97,18 @@ def build_batch(state_store, uploads):
         ).replace(limited_counts=upload.declaration.example_counts)
         for upload in uploads
     ]
-    return BatchRecord(batch_id=SequenceId(1, 1), updates=tuple(updates))
+    sites = [update.site for update in updates]
+    return BatchRecord(
+        batch_id=SequenceId(1, 1),
+        updates=tuple(updates),
+        checksums=dict.fromkeys(sites, 2**64 - 1),
+        credential_ids=dict.fromkeys(sites, "0" * 64),
+    )
+
+
+def build_largest_batch(state_store, block_count, metric_count):
+    uploads = create_uploads(MAX_BATCH_UPDATES + 1, block_count, metric_count)
+    return build_batch(state_store, limit_batch(uploads))
 
 
 async def void_round(state_store, refusals_by_site):
@@ -99,18 +117,18 @@ async def void_round(state_store, refusals_by_site):
     await state_store.record_batch(void, refusals, lambda: True)
 
 
-@pytest.mark.parametrize(("block_count", "metric_count"), [(1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)])
+@pytest.mark.parametrize(("block_count", "metric_count"), BATCH_SHAPES)
 def test_largest_batch_fits_one_transaction(block_count, metric_count):
     state_store = create_state_store(CheckedLeadership())
-    batch = build_batch(state_store, limit_batch(create_uploads(200, block_count, metric_count)))
+    batch = build_largest_batch(state_store, block_count, metric_count)
 
     assert asyncio.run(state_store.record_batch(batch, {}, lambda: True))
 
 
-@pytest.mark.parametrize(("block_count", "metric_count"), [(1, 64), (58, 0), (MAX_BLOCK_COUNT, 64)])
+@pytest.mark.parametrize(("block_count", "metric_count"), BATCH_SHAPES)
 def test_largest_refused_batch_fits_one_transaction(block_count, metric_count):
     state_store = create_state_store(CheckedLeadership())
-    batch = build_batch(state_store, limit_batch(create_uploads(200, block_count, metric_count)))
+    batch = build_largest_batch(state_store, block_count, metric_count)
     refusal = build_refusal(RefusalReason.NORM_OUTLIER, "x" * 1000)
     refusals = {(update.site, update.update_id): refusal for update in batch.updates}
     batch = batch.replace(updates=(), refused_updates=batch.updates)
@@ -118,9 +136,33 @@ def test_largest_refused_batch_fits_one_transaction(block_count, metric_count):
     assert asyncio.run(state_store.record_batch(batch, refusals, lambda: True))
 
 
+@pytest.mark.parametrize(("block_count", "metric_count"), BATCH_SHAPES)
+def test_record_bytes_bound_the_size_of_a_batch(block_count, metric_count):
+    uploads = create_uploads(2, block_count, metric_count)
+
+    batch = build_batch(create_state_store(CheckedLeadership()), uploads)
+
+    assert len(batch.encode()) <= sum(upload.record_bytes for upload in uploads)
+
+
+def test_updates_of_400_sites_with_12_blocks_and_8_metrics_fit_one_batch():
+    declaration = Declaration(
+        update_id="0" * 32,
+        base=PARENT.id,
+        example_counts={f"encoder.modality{index}": 10_000 for index in range(12)},
+        metrics={f"modality{index}.loss": LONGEST_FLOAT for index in range(8)},
+    )
+    uploads = [PendingUpload(f"hospital-{index}", declaration, 0) for index in range(400)]
+
+    assert limit_batch(uploads) == uploads
+
+
 @pytest.mark.parametrize("block_count", [1, 58, 1900])  # more exceed the size of a request
 def test_largest_batch_with_envelopes_fits_one_transaction(block_count):
-    state_store, uploads = create_state_store(CheckedLeadership()), create_uploads(400, block_count)
+    state_store, uploads = (
+        create_state_store(CheckedLeadership()),
+        create_uploads(1000, block_count),
+    )
     declaration, number = uploads[0].declaration, -LONGEST_FLOAT
     header = EnvelopeHeader(
         service_key="0" * 64,
@@ -137,7 +179,7 @@ def test_largest_batch_with_envelopes_fits_one_transaction(block_count):
     )
     envelope = Envelope(header_json=header.encode(), encrypted_seed="0" * 160, signature="0" * 128)
     for upload in uploads:
-        upload.declaration = declaration.replace(envelope=envelope, encoding="masked")
+        upload.declaration = declaration.replace(envelope=envelope, encoding=Encoding.MASKED)
     batch = build_batch(state_store, limit_batch(uploads))
     batch = batch.replace(
         updates=tuple(update.replace(limited_counts={}) for update in batch.updates),

@@ -101,10 +101,12 @@ def measure_identical_error(actual, term_count):
     [
         pytest.param([1] * 10_000, id="single_arrivals"),
         pytest.param([25] * 400, id="default_batches"),
-        pytest.param([MAX_BATCH_UPDATES] * 100, id="largest_batches"),
+        pytest.param([100] * 100, id="batches_of_100"),
+        pytest.param([MAX_BATCH_UPDATES] * 10, id="largest_batches"),
         pytest.param([2000] * 5, id="above_the_batch_limit"),
         pytest.param([MAX_BATCH_UPDATES] + [1] * 400, id="single_arrivals_after_a_batch"),
-        pytest.param(range(MAX_BATCH_UPDATES, 0, -1), id="decreasing_batches"),
+        pytest.param(range(100, 0, -1), id="decreasing_batches"),
+        pytest.param(range(MAX_BATCH_UPDATES, 0, -50), id="decreasing_large_batches"),
     ],
 )
 def test_each_sum_of_identical_terms_is_within_the_tolerance(batch_sizes):

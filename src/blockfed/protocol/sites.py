@@ -75,6 +75,8 @@ MAX_METRIC_COUNT = 64  # in one request
 MAX_DIGESTS_PER_READ = 4096
 ALTERNATE_COUNT = 3
 CHUNKS_PER_ALTERNATE = 4  # about this many consecutive chunks of an owner have the same alternates
+# The longest time for which the leader defers the backup of a complete upload that is not urgent.
+MAX_ACCEPTANCE_DELAY_SECONDS = 20
 POLL_SECONDS = 5  # the longest time for which a server holds a request that waits
 MAX_POLL_SECONDS = 120  # that a site may ask for instead
 

@@ -7,6 +7,7 @@ groups moves the roots. See journal/regions.md.
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Awaitable, Callable, Mapping
 from functools import partial
 from typing import NoReturn
@@ -14,9 +15,11 @@ from typing import NoReturn
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.sites import GrantClaims
+from blockfed.protocol.workers import WorkerReport
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.rounds.assignment import VOID_DELAY_SECONDS, assign_chunks
+from blockfed.server.coordinator.rules.hold import BurstHold
 from blockfed.server.coordinator.rules.uploads import (
     MAX_BATCH_UPDATES,
     PendingUpload,
@@ -49,6 +52,8 @@ class GroupScheduler:
         self._step_signal = Signal()
         self._checked_assignment: Assignment | None = None  # at the last check of the timeouts
         self._checked_at = 0.0
+        self._hold = BurstHold(group.uploads, context.federation.cluster)
+        self._hold_checked_at = -math.inf
 
     @property
     def is_busy(self) -> bool:
@@ -88,10 +93,12 @@ class GroupScheduler:
     def start_due_batch(self, now: float, cutoff: float | None) -> bool:
         """Return whether uploads are due. If a compaction has claimed them, no batch starts."""
         context, group, open_round = self._context, self._group, self._context.state_store.round
-        if cutoff is None and not group.uploads.is_batch_due(context.federation.cluster, now):
+        if cutoff is None and (
+            self._is_holding(now) or not group.uploads.is_batch_due(context.federation.cluster, now)
+        ):
             return False
         # More than one batch, because some uploads may be claimed.
-        max_count = None if open_round.may_defer_uploads else 3 * MAX_BATCH_UPDATES
+        max_count = None if open_round.may_defer_uploads else 2 * MAX_BATCH_UPDATES
         uploads = [
             upload
             for upload in group.uploads.list_complete_uploads(max_count)
@@ -103,6 +110,18 @@ class GroupScheduler:
             claim.enter_context(claim_uploads(batch))  # before a compaction can run
             self._start_step(partial(self._run_batch, group.assignment, batch, claim))
         return bool(uploads)
+
+    def _is_holding(self, now: float) -> bool:
+        group = self._group
+        interval_seconds = min(TICK_SECONDS, self._context.federation.cluster.batch_delay_seconds)
+        # An estimate visits every upload, so it cannot follow each completion.
+        if group.assignment and now >= self._hold_checked_at + interval_seconds / 2:
+            self._hold_checked_at, admission = now, group.assignment.admission
+            self._hold.renew_hold(now, admission.estimate_remaining_seconds(self._list_reports()))
+        return self._hold.is_active(now)
+
+    def _list_reports(self) -> list[WorkerReport]:
+        return [member.report for member in self._group.pool.members.values() if member.report]
 
     def evict_uploads(self, now: float, *, is_closing: bool) -> None:
         """Remove the uploads that keep others from being accepted."""
@@ -245,7 +264,7 @@ class GroupScheduler:
     def _record_load(self) -> None:
         state_store = self._context.state_store
         self._group.fallback_gate.record_load(
-            [member.report for member in self._group.pool.members.values() if member.report],
+            self._list_reports(),
             state_store.round.number,
             get_monotonic_time(),
             is_closing=self._context.schedule.has_cutoff,
@@ -267,14 +286,13 @@ class GroupScheduler:
         if is_check_due := is_new or now >= self._checked_at + interval_seconds:
             queue.changed |= dict.fromkeys(u for u in uploads if is_new or is_overdue(u, now))
         changed_uploads, queue.changed = queue.changed, {}
-        reports = [member.report for member in self._group.pool.members.values() if member.report]
         use_disks = all(map(self._group.pool.has_usable_disk, assignment.placement.workers))
         gate = self._group.fallback_gate
         for upload in assignment.admission.select_uploads(
             changed_uploads,
             now,
             context.schedule.deadline - now,
-            reports,
+            self._list_reports(),
             use_disks=use_disks,
             is_deferred=lambda u: u.may_be_deferred and gate.is_deferred(u.site, now),
         ):

@@ -41,6 +41,8 @@ async def persist_update(
     if context.leadership.is_lost:
         raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
 
+    if upload := context.updates.get_update(site.name, declaration.update_id).upload:
+        upload.is_urgent = True
     if (group := _select_group(context, site.name, request)) is None:
         return PersistStatus()
     update = PersistedUpdate(

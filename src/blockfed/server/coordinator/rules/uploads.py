@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
+from functools import cached_property
 from typing import NamedTuple
 
 from blockfed.model.checksum import add_checksums
@@ -15,12 +16,14 @@ from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
 from blockfed.protocol.workers import FoldMember, StagedSummary
 
-# One batch is one etcd transaction, which holds at most 128 operations and 1.5 MiB.
-MAX_BATCH_UPDATES = 100
-MAX_BATCH_BYTES = 1 << 20  # the rest is for each update's fixed fields or its refusal
-# Upper bounds in JSON, which needs up to 6 bytes for each character of a metric's name.
-BYTES_PER_BLOCK = 275
-BYTES_PER_METRIC = 630
+MAX_BATCH_UPDATES = 1000  # bounds the size of a command, and the leader's time for one validation
+MAX_BATCH_BYTES = 1300 << 10  # a batch is one value of an etcd transaction, which holds 1.5 MiB
+# Upper bounds on the JSON that a batch adds to a declaration, without the names.
+BYTES_PER_UPDATE = 400
+BYTES_PER_NUMBER = 28  # a float, and the punctuation of its key
+MAX_NUMBERS_PER_BLOCK = 3  # two norms, and a limited count or an applied weight
+MAX_SITE_NAME_COUNT = 5
+MAX_COMPACTION_SIZE = 100  # a refused member makes the others resend
 MIN_COMPACTION_SIZE = 8  # a compaction's sums take the memory of one float32 update
 GROUPED_DELAY_FACTOR = 4  # of the batch size and delay, while compaction frees the memory
 BATCH_DURATION_FACTOR = 8  # a small group's delay, in durations of its last batch
@@ -95,6 +98,7 @@ class PendingUpload:
     allowed_regions: tuple[str, ...] | None = None  # None: all
     declared_staleness: int = 0  # of its base, when it began to wait; 0 if that is unknown
     is_confirmed: bool = False  # it is persisted, or was accepted before a void
+    is_urgent: bool = False  # its site is exiting, or its caller's timeout is near
     may_be_deferred: bool = False  # its own group is lost, and it can count in the next round
     bytes_per_second: float | None = None
     avoided_workers: tuple[Address, ...] = ()  # by the plan that the site is running
@@ -110,6 +114,17 @@ class PendingUpload:
     is_claimed: bool = False  # by a running batch or compaction
     compaction: CompactedUploads | None = None
     summed_fraction: float = 0  # of its chunks, which need no staging space
+
+    @cached_property
+    def record_bytes(self) -> int:
+        """An upper bound on its size in a `BatchRecord`, without `allowed_regions`."""
+        blocks = self.declaration.example_counts
+        return (
+            BYTES_PER_UPDATE
+            + len(self.declaration.encode())
+            + MAX_SITE_NAME_COUNT * len(self.site)
+            + MAX_NUMBERS_PER_BLOCK * sum(len(block) + BYTES_PER_NUMBER for block in blocks)
+        )
 
 
 class UploadQueue:
@@ -182,6 +197,10 @@ class UploadQueue:
         return list(self._compactions)
 
     @property
+    def incomplete_count(self) -> int:
+        return len(self.by_site) - len(self.by_state[UpdateState.COMPLETE])
+
+    @property
     def has_waiting_uploads(self) -> bool:
         return self.is_blocked and bool(self.by_state[UpdateState.WAITING])
 
@@ -197,7 +216,8 @@ class UploadQueue:
             if not (upload.is_claimed or upload.is_slow or upload.compaction)
             and self._excluded_ids.get(upload.site) != upload.declaration.update_id
         ]
-        if count_float32_updates(uploads := limit_batch(uploads)) >= MIN_COMPACTION_SIZE:
+        uploads = limit_batch(uploads[:MAX_COMPACTION_SIZE])
+        if count_float32_updates(uploads) >= MIN_COMPACTION_SIZE:
             return uploads
         compactions = (
             upload.compaction
@@ -275,12 +295,7 @@ def limit_batch(uploads: list[PendingUpload]) -> list[PendingUpload]:
     """Return the longest prefix of `uploads` that fits in one transaction."""
     size = 0
     for count, upload in enumerate(uploads[:MAX_BATCH_UPDATES]):
-        size += BYTES_PER_BLOCK * len(upload.declaration.example_counts)
-        size += BYTES_PER_METRIC * len(upload.declaration.metrics)
-        size += BYTES_PER_METRIC * len(upload.declaration.trained_counts)
-        size += len(upload.declaration.unchanged_mask)
-        size += sum(map(len, upload.allowed_regions or ()))
-        size += len(upload.declaration.envelope.encode()) if upload.declaration.envelope else 0
+        size += upload.record_bytes + sum(len(name) + 3 for name in upload.allowed_regions or ())
         if count and size > MAX_BATCH_BYTES:
             return uploads[:count]
     return uploads[:MAX_BATCH_UPDATES]

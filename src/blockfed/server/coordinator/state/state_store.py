@@ -50,7 +50,6 @@ from blockfed.server.coordinator.rules.encodings import check_upload_encoding
 from blockfed.server.coordinator.rules.envelopes import check_masking
 from blockfed.server.coordinator.rules.lifecycle import FOLDED_STATES, SEALED_STATES, Event
 from blockfed.server.coordinator.rules.round import OpenRound
-from blockfed.server.coordinator.rules.uploads import MAX_BATCH_UPDATES
 from blockfed.server.coordinator.rules.weight_capacity import WeightCapacity
 from blockfed.server.coordinator.state.agreements import AgreementTable
 from blockfed.server.coordinator.state.audit import check_readable, decode_action, list_new_actions
@@ -66,6 +65,7 @@ from blockfed.server.metadata.leadership import Leadership
 from blockfed.server.metadata.store import MetadataStore, Transaction
 
 MAX_VALUE_BYTES = 1400 << 10  # of an etcd transaction, which holds 128 operations and 1.5 MiB
+MAX_TRANSACTION_KEYS = 100
 # For each site, because a refusal is stored for MAX_STALENESS_LIMIT rounds.
 MAX_REFUSALS_PER_ROUND = 256
 STORED_REFUSAL_THRESHOLD = 1024
@@ -655,8 +655,8 @@ class StateStore:
             deleted_prefixes = ()
 
     async def _delete_keys(self, deleted_keys: Sequence[str]) -> None:
-        for start in range(0, len(deleted_keys), MAX_BATCH_UPDATES):
-            part = deleted_keys[start : start + MAX_BATCH_UPDATES]
+        for start in range(0, len(deleted_keys), MAX_TRANSACTION_KEYS):
+            part = deleted_keys[start : start + MAX_TRANSACTION_KEYS]
             await self._leadership.write_transaction(Transaction(deletes=part))
 
     async def _load_weight_capacity(self, store: MetadataStore) -> None:
@@ -759,11 +759,11 @@ def encode_votes(votes: Mapping[str, str]) -> dict[str, bytes]:
 
 
 def _split_records(records: Mapping[str, Record]) -> Iterator[dict[str, bytes]]:
-    """Yield the puts of each transaction. A batch and its refusals fit in one."""
+    """Yield the puts of each transaction."""
     puts, size = dict[str, bytes](), 0
     for key, record in records.items():
         value = record.encode()
-        if puts and (len(puts) > MAX_BATCH_UPDATES or size + len(value) > MAX_VALUE_BYTES):
+        if puts and (len(puts) > MAX_TRANSACTION_KEYS or size + len(value) > MAX_VALUE_BYTES):
             yield puts
             puts, size = {}, 0
         puts[key], size = value, size + len(value)

@@ -19,6 +19,7 @@ import functools
 import heapq
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
@@ -57,6 +58,7 @@ class _Demand(NamedTuple):
     exceeds_memory: bool
     seconds: float  # of the transfer
     declared_second: int
+    total_bytes: int  # the sum of `size`
 
     @property
     def needs_disk(self) -> bool:
@@ -162,6 +164,19 @@ class Admission:
             elif demand.exceeds_memory:  # it waits for the disks, so later cohorts get none
                 last_cohort = cohort
         return selected
+
+    def estimate_remaining_seconds(self, reports: Collection[WorkerReport]) -> float:
+        """Return the time that the declared uploads still need at the workers' current rate."""
+        if not (rate := sum(report.ingest_bytes_per_second for report in reports)):
+            return math.inf
+        sizes: dict[UpdateState | None, float] = defaultdict(float)
+        for upload, demand in self._demands.items():
+            sizes[upload.state] += demand.total_bytes * (1 - upload.summed_fraction)
+        staged_bytes = sum(r.staged_memory_bytes + r.staged_disk_bytes for r in reports)
+        # A lossless upload stages fewer bytes than it reserves.
+        received_bytes = max(staged_bytes - sizes[UpdateState.COMPLETE], 0)
+        running_bytes = max(sizes[UpdateState.UPLOADING] - received_bytes, 0)
+        return (sizes[UpdateState.WAITING] + running_bytes) / rate
 
     def find_excess_uploads(
         self, uploads: Collection[PendingUpload], now: float, *, use_disks: bool = True
@@ -269,8 +284,16 @@ class Admission:
             upload.declaration.update_id,  # sites that declare back to back may share one link
             upload.site,
         )
+        total_bytes = int(size.sum())
         return _Demand(
-            priority, upload, size, fraction_size, exceeds_memory, seconds, declared_second
+            priority,
+            upload,
+            size,
+            fraction_size,
+            exceeds_memory,
+            seconds,
+            declared_second,
+            total_bytes,
         )
 
     def _compute_sizes(
