@@ -31,6 +31,7 @@ from blockfed.server.coordinator.updates.compaction import run_compactions
 from blockfed.server.coordinator.updates.prepare import resume_uploads
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.admission import find_expired_uploads, is_overdue
+from blockfed.server.coordinator.workers.admission_window import AdmissionWindow
 from blockfed.server.coordinator.workers.group import Assignment, WorkerGroup
 from blockfed.transport.leader import Backoff
 
@@ -52,6 +53,7 @@ class GroupScheduler:
         self._step_signal = Signal()
         self._checked_assignment: Assignment | None = None  # at the last check of the timeouts
         self._checked_at = 0.0
+        self._window = AdmissionWindow()
         self._hold = BurstHold(group.uploads, context.federation.cluster)
         self._hold_checked_at = -math.inf
 
@@ -287,14 +289,20 @@ class GroupScheduler:
             queue.changed |= dict.fromkeys(u for u in uploads if is_new or is_overdue(u, now))
         changed_uploads, queue.changed = queue.changed, {}
         use_disks = all(map(self._group.pool.has_usable_disk, assignment.placement.workers))
-        gate = self._group.fallback_gate
+        gate, reports = self._group.fallback_gate, self._list_reports()
+        seconds_to_deadline = context.schedule.deadline - now
+        rate = sum(report.ingest_bytes_per_second for report in reports)
+        self._window.start_pass(
+            now, seconds_to_deadline, rate, len(uploads) - len(queue.by_upload_id)
+        )
         for upload in assignment.admission.select_uploads(
             changed_uploads,
             now,
-            context.schedule.deadline - now,
-            self._list_reports(),
+            seconds_to_deadline,
+            reports,
             use_disks=use_disks,
             is_deferred=lambda u: u.may_be_deferred and gate.is_deferred(u.site, now),
+            window=self._window,
         ):
             claims = GrantClaims(
                 upload_id=context.issue_sequence_id(),
@@ -304,14 +312,17 @@ class GroupScheduler:
             )
             context.updates.grant_upload(upload, sign_grant(claims, state.grant_key), now)
             context.site_signals[upload.site].notify()
-        queue.is_blocked = len(uploads) > len(queue.by_upload_id)
+        # A wait for a slot is no lack of space, so it causes no compaction and no eviction.
+        queue.is_delayed = self._window.is_delaying
+        queue.is_blocked = len(uploads) > len(queue.by_upload_id) and not queue.is_delayed
         if not is_check_due:
             return
         self._checked_assignment, self._checked_at = assignment, now
         stall_seconds = context.federation.cluster.upload_stall_seconds
         # Uploads that were admitted to a disk that has since failed can fill the memory and stall.
         expiry_seconds = 2 * state.settings.rounds.duration_seconds if use_disks else 0
-        expired = find_expired_uploads(uploads, now, stall_seconds, expiry_seconds)
+        candidates = queue.by_upload_id.values() if queue.is_delayed else uploads
+        expired = find_expired_uploads(candidates, now, stall_seconds, expiry_seconds)
         expired += assignment.admission.find_excess_uploads(uploads, now, use_disks=use_disks)
         if expired:
             for upload in expired:

@@ -145,6 +145,8 @@ def _advance_upload(
         context.completion_limiter.acquire_units(upload.site)
         context.updates.complete_upload(upload, completion, now)
         context.scheduler_signal.notify()
+        if group.uploads.is_delayed:
+            group.admission_signal.notify()
     if upload.completion:
         return UpdateStatus(state=UpdateState.COMPLETE)
     # A stall check sets neither field. A different routing would make it abort the upload.

@@ -32,6 +32,7 @@ from blockfed.protocol.masks import contains_chunk
 from blockfed.protocol.sites import POLL_SECONDS, UpdateState
 from blockfed.protocol.workers import WorkerReport
 from blockfed.server.coordinator.rules.uploads import CompactedUploads, PendingUpload
+from blockfed.server.coordinator.workers.admission_window import AdmissionWindow
 from blockfed.server.coordinator.workers.placement import Placement
 
 SLOW_UPLOAD_SECONDS = 10
@@ -100,6 +101,7 @@ class Admission:
         *,
         use_disks: bool = True,
         is_deferred: Callable[[PendingUpload], bool] = lambda _: False,
+        window: AdmissionWindow | None = None,
     ) -> list[PendingUpload]:
         """Return the waiting uploads to admit, and set their `is_slow`.
 
@@ -127,7 +129,10 @@ class Admission:
         deferred_kinds = set()  # what did not fit cannot fit later in the pass
         last_cohort = math.inf
         is_memory_full = False  # later, smaller uploads must not starve a large one
-        fast_demands = itertools.takewhile(lambda _: not is_memory_full, self._waiting[False])
+        is_window_full = False
+        fast_demands = itertools.takewhile(
+            lambda _: not (is_memory_full or is_window_full), self._waiting[False]
+        )
         for demand in heapq.merge(fast_demands, self._waiting[True]):
             if (cohort := demand.priority[0]) > last_cohort:
                 break
@@ -159,6 +164,9 @@ class Admission:
                 (size > free_memory + free_disk.clip(max=0)).any()
             )
             if not is_memory_full:
+                if window and not window.acquire_slot(upload, demand.total_bytes, seconds, now):
+                    is_window_full = True
+                    continue
                 free_memory -= size
                 selected.append(upload)
             elif demand.exceeds_memory:  # it waits for the disks, so later cohorts get none
