@@ -195,6 +195,8 @@ class Fold(ShardCommand):
     members: tuple[FoldMember, ...]
     delegates: Annotated[tuple[WorkerInfo, ...], OMIT_IF_EMPTY] = ()  # those that `members` name
     has_wide_sums: bool = False  # with secure aggregation
+    # With `Feature.CLOSING_BATCH`. The same command without it then only sends the backup.
+    skips_backup: Annotated[bool, OMIT_IF_EMPTY] = False
 
 
 class ReadPartialSums(ShardCommand):

@@ -428,7 +428,10 @@ class LeaderContext(LeaderTerm):
                 worker.worker_id, report.served_bytes, now
             )
         group.uploads.record_progress(report.active_upload_ids, now)
+        counted_bases = self.state_store.round.parent.ledger.last_counted_bases
         for grant in report.grants if group.is_recovering else ():
+            if grant.declaration.base.number <= counted_bases.get(grant.site, -1):
+                continue  # a closing batch's upload, which must not delay its site's next update
             # Whether the update is already final is checked again before it joins a batch.
             # Its blocks are unknown if the history has lost an extension.
             if grant.declaration.example_counts.keys() <= self.layout.blocks.keys():

@@ -6,7 +6,7 @@ A commit is abandoned if a pause, a setting or a revocation has affected the rou
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Sequence
+from collections.abc import Awaitable, Collection, Sequence
 from functools import partial
 from typing import NoReturn
 
@@ -15,6 +15,7 @@ from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.rpc import Peer
+from blockfed.protocol.sites import UpdateState
 from blockfed.protocol.workers import LastBatchIds
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.group_scheduler import GroupScheduler
@@ -34,6 +35,12 @@ from blockfed.server.coordinator.rules.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.rules.seal import RoundSnapshot, seal_round
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.state.stopping import is_transition_due
+from blockfed.server.coordinator.updates.batch import ValidatedBatch
+from blockfed.server.coordinator.updates.closing import (
+    ClosingStep,
+    ClosingUploads,
+    select_closing_uploads,
+)
 from blockfed.server.coordinator.voiding import list_revoked_sites, refuse_revoked_sites
 from blockfed.server.coordinator.workers.group import WorkerGroup
 from blockfed.server.metadata.leadership import LeadershipLostError
@@ -53,6 +60,7 @@ class RoundScheduler:
         self._reducer = Reducer(context)
         self._schedulers: dict[WorkerGroup, GroupScheduler] = {}
         self._started_at = get_monotonic_time()
+        self._closing_round_number = 0  # of the last `ClosingStep`; a round has one at most
 
     async def run(self) -> NoReturn:
         """Lead until the term ends, which raises `LeadershipLostError`."""
@@ -144,6 +152,9 @@ class RoundScheduler:
             scheduler.evict_uploads(now, is_closing=is_closing)
         cutoff = self._get_cutoff(now)
         context.set_closing(cutoff is not None or (voter.is_voting and voter.is_deadline_near(now)))
+        if is_idle and (uploads_by_group := self._select_closing_uploads(now, cutoff)):
+            is_compacting = any(u.is_claimed for us in uploads_by_group.values() for u in us)
+            return None if is_compacting else self._close_round(uploads_by_group)
         if cutoff is None and is_idle and (last_batch_ids := voter.select_last_batch_ids(now)):
             return self._start_early_vote(last_batch_ids)
         if sum(scheduler.start_due_batch(now, cutoff) for scheduler in ready) or not is_idle:
@@ -156,6 +167,28 @@ class RoundScheduler:
             else "the deadline, or sites that must resend their updates"
         )
         return None
+
+    def _select_closing_uploads(self, now: float, cutoff: float | None) -> ClosingUploads:
+        """Return the complete uploads, if the round closes with them and they need no record."""
+        context, state_store = self._context, self._context.state_store
+        queues = context.updates.queues.values()
+        complete_count = sum(len(queue.by_state[UpdateState.COMPLETE]) for queue in queues)
+        has_all_sites = state_store.state.settings.rounds.close_when_complete and len(
+            context.updates.folded
+        ) + complete_count >= len(state_store.training_sites)
+        is_attempted = self._closing_round_number == state_store.round.number
+        if is_attempted or not complete_count or (cutoff is None and not has_all_sites):
+            return {}
+        uploads_by_group = select_closing_uploads(context, cutoff)
+        if cutoff is None:
+            sites = [upload.site for uploads in uploads_by_group.values() for upload in uploads]
+            cutoff = self._get_cutoff(now, sites)
+            context.schedule.clear_cutoff()  # it depends on uploads that may lack chunks
+        return {} if cutoff is None else uploads_by_group
+
+    async def _close_round(self, uploads_by_group: ClosingUploads) -> None:
+        self._closing_round_number = self._context.state_store.round.number
+        await ClosingStep(self._context, uploads_by_group).run(self._commit_round)
 
     async def _roll_back(self, number: int) -> None:
         context = self._context
@@ -172,13 +205,17 @@ class RoundScheduler:
         sealed = self._seal_round().restrict_blocks(last_batch_ids)
         self._prefetcher.start_vote(last_batch_ids, await self._finalize_round(sealed))
 
-    def _seal_round(self) -> RoundSnapshot:
-        state_store = self._context.state_store
+    def _seal_round(self, closing_batches: Sequence[ValidatedBatch] = ()) -> RoundSnapshot:
+        state_store, open_round = self._context.state_store, self._context.state_store.round
+        if records := [batch.record for batch in closing_batches]:
+            open_round = open_round.copy_with_batches(records, state_store.sites)
         settings, reset_blocks = state_store.state.settings, list_reset_blocks(state_store.actions)
-        return seal_round(state_store.round, settings, state_store.sites, reset_blocks)
+        return seal_round(open_round, settings, state_store.sites, reset_blocks)
 
-    async def _commit_round(self) -> None:
-        context, state_store, sealed = self._context, self._context.state_store, self._seal_round()
+    async def _commit_round(self, closing_batches: Sequence[ValidatedBatch] = ()) -> None:
+        context, state_store = self._context, self._context.state_store
+        sealed = self._seal_round(closing_batches)
+        closing_sites = [site for batch in closing_batches for site in batch.sites]
         if await self._reducer.defer_conflicting_updates(sealed):
             return
         sites, finish_reason = set(sealed.round.updates), state_store.state.finish_reason
@@ -191,7 +228,11 @@ class RoundScheduler:
             return (
                 state_store.state.settings == sealed.settings
                 and list_reset_blocks(state_store.actions) == sealed.reset_blocks
-                and self._get_cutoff(get_monotonic_time()) is not None
+                and self._get_cutoff(get_monotonic_time(), closing_sites) is not None
+                and all(
+                    state_store.round.has_batch(batch.record) or batch.is_still_valid()
+                    for batch in closing_batches
+                )
                 and sites <= state_store.sites.keys()
                 and state_store.state.finish_reason == finish_reason
                 and not any(
@@ -224,9 +265,12 @@ class RoundScheduler:
             await context.aggregation.handle_finalize_error(error)
             raise
 
-    def _get_cutoff(self, now: float) -> float | None:
-        state_store = self._context.state_store
-        accepted_sites, is_paused = state_store.round.updates, state_store.is_idle
+    def _get_cutoff(self, now: float, closing_sites: Collection[str] = ()) -> float | None:
+        """Return the cutoff of the open round, in which `closing_sites` count as accepted."""
+        state_store, is_paused = self._context.state_store, self._context.state_store.is_idle
+        accepted_sites: Collection[str] = state_store.round.updates
+        if closing_sites:
+            accepted_sites = {*accepted_sites, *closing_sites}
         if state_store.round.reduced_update_ids or state_store.round.deferred_sites:
             uploads = state_store.updates.uploads_by_site.values()
             self._context.schedule.excused_sites[None] = state_store.round.deferred_sites | {

@@ -22,6 +22,9 @@ class Accumulators:
     def store_sum(self, chunk_index: int, batch_id: SequenceId, total: WeightedSum) -> None:
         self._values[chunk_index, batch_id] = total
 
+    def has_sum(self, chunk: Chunk, batch_id: SequenceId) -> bool:
+        return (chunk.index, batch_id) in self._values
+
     def get_values(self, chunk: Chunk, batch_id: SequenceId) -> Values:
         return self.get_sum(chunk, batch_id).values
 

@@ -69,22 +69,33 @@ class Shard:
         await run_all(map(self._copy_accumulators, self._assignment.sources))
 
     async def fold_batch(self, command: Fold, staging: Staging) -> None:
-        """Create the batch's accumulators, and stream each to the backup as it is computed."""
-        partial_sums = await run_all(self._read_partial_sums(command, d) for d in command.delegates)
+        """Create the batch's accumulators, and stream each to the backup as it is computed.
+
+        A repeated command only sends them, so that a closing batch can get its backup later.
+        """
         blocks = {block for member in command.members for block in member.weights}
         chunks = [chunk for chunk in self.chunks.values() if chunk.block in blocks]
         stream_count = 1 + sum(chunk.size for chunk in chunks) // MIN_BACKUP_STREAM_BYTES
-        queue = iter(chunks)
+        queue, batch_id = iter(chunks), command.sequence_id
+        is_folded = all(self._accumulators.has_sum(chunk, batch_id) for chunk in chunks)
+        delegates = () if is_folded else command.delegates
+        partial_sums = await run_all(self._read_partial_sums(command, d) for d in delegates)
+
+        async def generate_frames() -> AsyncIterator[Frame]:
+            for chunk in queue:
+                if not is_folded:
+                    await self._fold_chunk(command, chunk, staging, partial_sums)
+                yield Frame(chunk.index, view_bytes(self._accumulators.get_values(chunk, batch_id)))
+                await asyncio.sleep(0)
+
         await run_all(
-            self._back_up(
-                command, self._compute_accumulators(command, queue, staging, partial_sums)
-            )
+            self._back_up(command, generate_frames())
             for _ in range(min(stream_count, MAX_BACKUP_STREAMS))
         )
 
     async def _back_up(self, command: Fold, frames: AsyncIterator[Frame]) -> None:
         backup = self._assignment.backup
-        if backup is None:
+        if backup is None or command.skips_backup:
             async for _ in frames:
                 pass
             return
@@ -140,26 +151,23 @@ class Shard:
             raise RequestError(ErrorCode.MISSING_STATE, detail)
         return sums
 
-    async def _compute_accumulators(
+    async def _fold_chunk(
         self,
         command: Fold,
-        chunks: Iterable[Chunk],
+        chunk: Chunk,
         staging: Staging,
         partial_sums: Iterable[Mapping[int, Payload]],
-    ) -> AsyncIterator[Frame]:
-        for chunk in chunks:
-            parent_id = command.parents.get(chunk.block)
-            total = self._accumulators.get_sum(chunk, parent_id) if parent_id else None
-            terms = await staging.read_terms(chunk, _select_members(chunk, command.members, None))
-            terms += [(sums[chunk.index], 1) for sums in partial_sums if chunk.index in sums]
-            if terms:
-                total = add_terms(total, terms)
-            elif total is None:  # every chunk of a block has an accumulator at the block's head
-                is_wide = command.has_wide_sums and chunk.can_be_wide  # or it would narrow the sum
-                total = WeightedSum(np.zeros(chunk.value_count * (1 + is_wide), np.float32), 0)
-            self._accumulators.store_sum(chunk.index, command.sequence_id, total)
-            yield Frame(chunk.index, view_bytes(total.values))
-            await asyncio.sleep(0)
+    ) -> None:
+        parent_id = command.parents.get(chunk.block)
+        total = self._accumulators.get_sum(chunk, parent_id) if parent_id else None
+        terms = await staging.read_terms(chunk, _select_members(chunk, command.members, None))
+        terms += [(sums[chunk.index], 1) for sums in partial_sums if chunk.index in sums]
+        if terms:
+            total = add_terms(total, terms)
+        elif total is None:  # every chunk of a block has an accumulator at the block's head
+            is_wide = command.has_wide_sums and chunk.can_be_wide  # or it would narrow the sum
+            total = WeightedSum(np.zeros(chunk.value_count * (1 + is_wide), np.float32), 0)
+        self._accumulators.store_sum(chunk.index, command.sequence_id, total)
 
     async def _copy_accumulators(self, source: AccumulatorSource) -> None:
         last_batch_ids = self._assignment.last_batch_ids

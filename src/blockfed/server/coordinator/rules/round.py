@@ -4,7 +4,7 @@ import copy
 import logging
 import math
 from collections import Counter, defaultdict
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Iterable, Mapping
 from typing import Self
 
 from pydantic_core import to_json
@@ -187,6 +187,23 @@ class OpenRound:
         result.refused_updates = dict(self.refused_updates)
         result.contributor_counts = self.contributor_counts.copy()
         return result
+
+    def copy_with_batches(
+        self, batches: Iterable[BatchRecord], sites: Mapping[str, SiteRecord]
+    ) -> Self:
+        """Return a copy of this unsealed round that also has the unrecorded `batches`."""
+        result = self.copy_content()
+        result.table, result.group_update_counts = UpdateTable(), self.group_update_counts.copy()
+        for member in self.table.members.values():
+            result.table.accept_update(member)
+        result.updates = result.table.folded
+        for batch in batches:
+            result.append_batch(batch, sites)
+        return result
+
+    def has_batch(self, batch: BatchRecord) -> bool:
+        """Return whether `batch` is the last one of a block."""
+        return batch.batch_id in self.get_last_batch_ids(batch.group_name).values()
 
     def check_declaration(
         self,

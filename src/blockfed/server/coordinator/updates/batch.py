@@ -3,18 +3,19 @@
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import RefusalReason
-from blockfed.protocol.sites import Completion, Refusal, SequenceId, build_refusal, select_refusal
+from blockfed.protocol.sites import Completion, Refusal, build_refusal, select_refusal
 from blockfed.protocol.workers import (
     FOLD,
     Fold,
     FoldMember,
+    LastBatchIds,
     StagedSummary,
     WorkerInfo,
 )
@@ -34,16 +35,36 @@ class Validation(NamedTuple):
     faults: dict[str, Refusal]
 
 
+class ValidatedBatch(NamedTuple):
+    assignment: Assignment
+    record: BatchRecord
+    members: dict[PendingUpload, FoldTerm]
+    parents: LastBatchIds
+    refusals: dict[tuple[str, str], Refusal]  # by site and update ID
+    sites: tuple[str, ...]  # of the members and the refusals
+    is_still_valid: Callable[[], bool]  # false once it is recorded
+
+
 async def run_batch(
     context: LeaderContext,
     assignment: Assignment,
     uploads: Sequence[PendingUpload],
     envelope_faults: Mapping[str, Refusal],
 ) -> None:
+    if batch := await validate_batch(context, assignment, uploads, envelope_faults):
+        await accept_batch(context, batch)
+
+
+async def validate_batch(
+    context: LeaderContext,
+    assignment: Assignment,
+    uploads: Sequence[PendingUpload],
+    envelope_faults: Mapping[str, Refusal],
+) -> ValidatedBatch | None:
     state_store, table = context.state_store, context.updates
     staged_uploads = await select_staged_uploads(context, assignment, uploads)
     if not staged_uploads:
-        return
+        return None
 
     updates, faults = validate_uploads(context, staged_uploads)
     faults = {site: fault for site, fault in envelope_faults.items() if site in updates} | faults
@@ -51,7 +72,7 @@ async def run_batch(
     update_ids = {upload.site: upload.declaration.update_id for upload in staged_uploads}
     members = build_members(staged_uploads, accepted)
     if dissolve_mismatched_compactions(context, staged_uploads, members):
-        return
+        return None
     batch = BatchRecord(
         batch_id=context.issue_sequence_id(),
         updates=tuple(accepted.values()),
@@ -67,24 +88,38 @@ async def run_batch(
         },
     )
     settings, sites = state_store.state.settings, [state_store.sites[site] for site in update_ids]
+    open_round, parents = state_store.round, state_store.round.get_last_batch_ids(batch.group_name)
 
     def is_still_valid() -> bool:
         """An operator or a concurrent refusal may have changed what the validation relied on."""
         return (
-            state_store.state.settings == settings
+            state_store.round is open_round
+            and open_round.get_last_batch_ids(batch.group_name) == parents
+            and state_store.state.settings == settings
             and all(state_store.sites.get(site.name) is site for site in sites)
             and table.folded.keys().isdisjoint(update_ids)  # by another group's batch
             and not any(table.get_update(*key) in table.refusals for key in update_ids.items())
         )
 
-    with assignment.group.open_batch(batch.batch_id):
-        if members:
-            await _fold_batch(context, assignment, batch.batch_id, list(members.values()))
-        refusals = {(site, update_ids[site]): value for site, value in faults.items()}
-        if await state_store.record_batch(batch, refusals, is_still_valid):
-            for upload in staged_uploads:
-                context.completion_limiter.refill_bucket(upload.site)
-    context.publish_changes(update_ids, assignment.group)
+    refusals = {(site, update_ids[site]): value for site, value in faults.items()}
+    return ValidatedBatch(
+        assignment, batch, members, parents, refusals, tuple(update_ids), is_still_valid
+    )
+
+
+async def accept_batch(context: LeaderContext, batch: ValidatedBatch) -> None:
+    """Fold, back up and record `batch`."""
+    with batch.assignment.group.open_batch(batch.record.batch_id):
+        if batch.members:
+            await fold_batch(context, batch)
+        await record_batch(context, batch)
+    context.publish_changes(batch.sites, batch.assignment.group)
+
+
+async def record_batch(context: LeaderContext, batch: ValidatedBatch) -> None:
+    if await context.state_store.record_batch(batch.record, batch.refusals, batch.is_still_valid):
+        for site in batch.sites:
+            context.completion_limiter.refill_bucket(site)
 
 
 def build_members(
@@ -242,12 +277,10 @@ def _find_value_fault(layout: Layout, parts: Sequence[StagedSummary]) -> Refusal
     return None
 
 
-async def _fold_batch(
-    context: LeaderContext,
-    assignment: Assignment,
-    batch_id: SequenceId,
-    members: Sequence[FoldTerm],
+async def fold_batch(
+    context: LeaderContext, batch: ValidatedBatch, *, skips_backup: bool = False
 ) -> None:
+    assignment, members = batch.assignment, batch.members.values()
     workers = assignment.placement.workers
 
     def build_command(worker_index: int, worker: WorkerInfo) -> Fold:
@@ -255,13 +288,14 @@ async def _fold_batch(
         delegate_ids = {i for member in own_members for i in member.delegates.values()}
         delegate_ids.discard(worker.worker_id)
         return Fold(
-            sequence_id=batch_id,
+            sequence_id=batch.record.batch_id,
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
-            parents=context.state_store.round.get_last_batch_ids(assignment.group.name),
+            parents=batch.parents,
             members=own_members,
             delegates=tuple(other for other in workers if other.worker_id in delegate_ids),
             has_wide_sums=context.aggregation.has_wide_sums,
+            skips_backup=skips_backup,
         )
 
     await assignment.group.send_commands(

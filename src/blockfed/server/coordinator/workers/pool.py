@@ -214,8 +214,8 @@ class WorkerPool:
                 run_all(map(send_timed_command, commands)), *map(self._raise_when_lost, members)
             ),
         )
-        if any(isinstance(command, Fold) for command in commands):  # each has reached its backup
-            self.table.forget_links(latencies)
+        if any(isinstance(command, Fold) and not command.skips_backup for command in commands):
+            self.table.forget_links(latencies)  # each has reached its backup
         if not any(isinstance(c, Finalize) and c.remote_sums for c in commands):
             self._report_stragglers(latencies)  # else another group may have caused the delay
         return replies
