@@ -255,6 +255,9 @@ class SubmitRequest(WitnessReport):
     dropped_update_id: Annotated[str, Field(max_length=32), OMIT_IF_EMPTY] = ""
     regions: Annotated[RegionChoice | None, OMIT_IF_NONE] = None
 
+    # With `Feature.URGENT_UPDATES`: the site cannot wait for `MAX_ACCEPTANCE_DELAY_SECONDS`.
+    is_urgent: Annotated[bool, OMIT_IF_EMPTY] = False
+
 
 class UploadPlan(Record):
     grant: Grant

@@ -24,6 +24,7 @@ class Feature(Enum):
     PEER_PROBES = (6, "probes between workers")
     CODE_BUNDLES = (6, "a bundle of training code")
     PIPELINED_DOWNLOADS = (6, "a server reads a request that arrives during a download's reply")
+    URGENT_UPDATES = 6, "an update that waits for no burst"
     CLOSING_BATCH = 6, "a batch without a backup"
 
     def __init__(self, level: int, description: str) -> None:

@@ -72,7 +72,7 @@ class Submission:
 
     def wait_until_accepted(self, timeout: float | None = None) -> None:
         """Return once the update is accepted, or raise `UpdateRefusedError`."""
-        self._session.run_coroutine(self._update.wait_until_accepted(), timeout)
+        self._session.run_coroutine(self._update.wait_until_accepted(timeout), timeout)
         self._session._persist_during_exit()
 
     def wait(self, timeout: float | None = None) -> Outcome:
@@ -135,8 +135,18 @@ class Client(SiteReader):
             finally:
                 super().close()
 
+    def expedite_updates(self) -> None:
+        """Have the pending and later updates accepted without a wait for other sites' uploads.
+
+        Call it when the process begins to exit. Any thread or signal handler may call it.
+        """
+        if not self._find_misuse():
+            with contextlib.suppress(RuntimeError):  # a concurrent `close` has ended the loop
+                self._loop.call_soon_threadsafe(self._site.expedite_updates)
+
     def start_exit(self) -> Callable[[], None]:
         """Persist like `close`, but stay open for the threads that outlive the main thread."""
+        self.expedite_updates()
         if self._find_misuse():
             return lambda: None
         with self._close_lock:
@@ -305,6 +315,7 @@ class Client(SiteReader):
         """
 
         async def submit_and_wait() -> PendingUpdate:
+            started_at = time.monotonic()
             update = await self._site.submit_update(
                 base,
                 tensors,
@@ -316,7 +327,7 @@ class Client(SiteReader):
                 step_count,
                 trained_counts,
             )
-            await update.wait_until_accepted()
+            await update.wait_until_accepted(timeout and timeout - (time.monotonic() - started_at))
             return update
 
         with short_switch_interval:

@@ -94,6 +94,7 @@ class Site:
             self._refresh_profile,
         )
         self.pending_updates = self._delivery.pending_updates
+        self.expedite_updates = self._delivery.expedite_updates
         self.list_updates_to_persist = self._delivery.list_updates_to_persist
         self.duty_cycle_meter = self._delivery.duty_cycle_meter
 

@@ -21,6 +21,7 @@ from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import (
     FIND_UPDATE,
+    MAX_ACCEPTANCE_DELAY_SECONDS,
     POLL_SECONDS,
     SUBMIT_UPDATE,
     CountedUpdate,
@@ -88,6 +89,7 @@ class PendingUpdate:
         self.sender: UpdateSender | None = None
         self.wait_cause: str | None = None  # why it has no sender
         self.accepted_or_done = asyncio.Event()  # accepted, or ended in any way
+        self.urgent = asyncio.Event()  # its acceptance must not wait for other sites' uploads
         self.task: asyncio.Task[Outcome]
         self._local_error: Exception  # the last one
         self._error_signal = Signal()
@@ -103,14 +105,21 @@ class PendingUpdate:
             raise copy.copy(error)  # the task's own would keep the caller's frames and version
         return self.task.result()
 
-    async def wait_until_accepted(self) -> None:
-        await run_until_first(self.accepted_or_done.wait(), self._raise_next_error())
+    async def wait_until_accepted(self, timeout: float | None = None) -> None:
+        """The update becomes urgent well before `timeout`, which the caller enforces."""
+        waits = [] if timeout is None else [self._expedite_before(timeout)]
+        await run_until_first(self.accepted_or_done.wait(), self._raise_next_error(), *waits)
         if self.task.done():
             self.get_outcome()
 
     async def wait_until_committed(self) -> Outcome:
         await run_until_first(asyncio.wait([self.task]), self._raise_next_error())
         return self.get_outcome()
+
+    async def _expedite_before(self, timeout: float) -> None:
+        await asyncio.sleep(timeout - MAX_ACCEPTANCE_DELAY_SECONDS)
+        self.urgent.set()
+        await self.accepted_or_done.wait()
 
     async def _raise_next_error(self) -> NoReturn:
         await self._error_signal.wait()
@@ -132,6 +141,7 @@ class UpdateDelivery:
     ) -> None:
         self.pending_updates: dict[str, PendingUpdate] = {}  # by update ID
         self.duty_cycle_meter = DutyCycleMeter()
+        self._is_exiting = False
         self._directory = site_directory
         self._leader = leader
         self._outbox = outbox
@@ -172,6 +182,12 @@ class UpdateDelivery:
         if tasks := [u.task for u in self.pending_updates.values() if u.is_withdrawn]:
             await asyncio.wait(tasks)
 
+    def expedite_updates(self) -> None:
+        """Make the pending and all later updates urgent."""
+        self._is_exiting = True
+        for update in self.pending_updates.values():
+            update.urgent.set()
+
     def list_updates_to_persist(self) -> list[PendingUpdate]:
         updates = sorted(self.pending_updates.copy().values(), key=_get_base_number)
         return [u for u in updates if u.is_resumed or u.accepted_or_done.is_set()]
@@ -193,6 +209,8 @@ class UpdateDelivery:
         if update_id in self.pending_updates:
             return self.pending_updates[update_id]
         update = self.pending_updates[update_id] = PendingUpdate(entry, is_resumed=storing is None)
+        if self._is_exiting:
+            update.urgent.set()
 
         def finish_update(task: asyncio.Task[Outcome]) -> None:
             del self.pending_updates[update.declaration.update_id]
@@ -523,6 +541,7 @@ class UpdateDelivery:
             build_telemetry,
             self._egress.is_rate_allowed,
             self._list_dropped_updates,
+            update.urgent,
         )
         await sender.wait_until_accepted()
         self._selector.sample = get_measured_sample() or self._selector.sample

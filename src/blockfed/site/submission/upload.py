@@ -29,6 +29,7 @@ from blockfed.protocol.sites import (
     UpdateState,
     UploadPlan,
 )
+from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
 from blockfed.transport.transfers import (
     STALL_CHECK_SECONDS,
@@ -87,6 +88,7 @@ class UpdateSender:
         build_telemetry: Callable[[], Telemetry | None] = lambda: None,
         is_rate_allowed: Callable[[], bool] = lambda: True,
         list_dropped_updates: Callable[[], list[str]] = list,
+        urgent: asyncio.Event | None = None,  # set if the acceptance must not wait for a burst
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -98,6 +100,8 @@ class UpdateSender:
         self._is_rate_allowed = is_rate_allowed
         self._list_dropped_updates = list_dropped_updates
         self._is_declared = False
+        self._urgent = urgent
+        self._supports_urgency = False  # known from the first plan
         self._build_telemetry = build_telemetry
         self._chunks = layout.get_trainable_chunks(
             source.declaration.example_counts, source.declaration.buffer_only_blocks
@@ -152,7 +156,12 @@ class UpdateSender:
                 dropped_update_id=dropped_id,
             )
             authorize = partial(self._authorize_request, created_at=get_monotonic_time())
-            status = await self._leader.call(SUBMIT_UPDATE, request, None, authorize)
+            call = self._leader.call(SUBMIT_UPDATE, request, None, authorize)
+            if self._may_become_urgent(request):
+                if (status := await run_until_first(call, self._wait_until_urgent())) is None:
+                    continue
+            else:
+                status = await call
             self.state, self._is_declared, unreachable_workers = status.state, True, []
             dropped_id = status.awaited_update_id
             if dropped_id and dropped_id not in await asyncio.to_thread(self._list_dropped_updates):
@@ -163,6 +172,8 @@ class UpdateSender:
                 self._outcome = status.outcome
                 return
             if status.plan:
+                level = status.plan.feature_level
+                self._supports_urgency = supports_feature(level, Feature.URGENT_UPDATES)
                 if self._authorize_update:
                     await self._authorize_update(status.plan)
                 open_streams: OpenStreams = {}
@@ -178,6 +189,16 @@ class UpdateSender:
                 elif self._before_completion:
                     await self._before_completion()
 
+    def _may_become_urgent(self, request: SubmitRequest) -> bool:
+        """Return whether `request` can wait for a burst, and so may have to be replaced."""
+        is_awaiting_batch = request.completion and UpdateState.ACCEPTED not in request.wait_while
+        is_possible = self._supports_urgency and self._urgent and not self._urgent.is_set()
+        return bool(is_awaiting_batch and is_possible)
+
+    async def _wait_until_urgent(self) -> None:
+        assert self._urgent
+        await self._urgent.wait()
+
     async def _authorize_request(
         self, request: SubmitRequest, created_at: float = math.inf
     ) -> SubmitRequest:
@@ -185,6 +206,8 @@ class UpdateSender:
             request = request.replace(unreachable_workers=())
         if self._authorize_update and not self._is_declared:
             await self._authorize_update(None)
+        if self._supports_urgency and self._urgent and self._urgent.is_set():
+            request = request.replace(is_urgent=True)
         if request.completion:
             request = request.replace(telemetry=self._build_telemetry())
         return request if self._is_rate_allowed() else request.replace(upload_bytes_per_second=None)

@@ -135,6 +135,7 @@ def _advance_upload(
     if upload.grant is None or upload.is_slow:  # no other reservation depends on the rate
         group.uploads.mark_changed(upload)
     upload.bytes_per_second = request.upload_bytes_per_second
+    upload.is_urgent |= request.is_urgent
 
     if upload.grant is None or group.routing is None:
         is_awaited = not context.schedule.is_excused(upload.site)
