@@ -26,6 +26,7 @@ class Feature(Enum):
     PIPELINED_DOWNLOADS = (6, "a server reads a request that arrives during a download's reply")
     URGENT_UPDATES = 6, "an update that waits for no burst"
     CLOSING_BATCH = 6, "a batch without a backup"
+    EARLY_SUMS = 6, "summing uploads before their batch"
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

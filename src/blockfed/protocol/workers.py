@@ -186,6 +186,8 @@ class Compact(ShardCommand):
 
     group_id: SequenceId
     members: tuple[FoldMember, ...]
+    # With `Feature.EARLY_SUMS`: replace nothing, and add the members to the cached running sums.
+    keeps_payloads: Annotated[bool, OMIT_IF_EMPTY] = False
 
 
 class Fold(ShardCommand):

@@ -28,6 +28,7 @@ from blockfed.server.coordinator.rules.uploads import (
 )
 from blockfed.server.coordinator.updates.batch import run_batch
 from blockfed.server.coordinator.updates.compaction import run_compactions
+from blockfed.server.coordinator.updates.early_sums import add_early_sums, select_early_uploads
 from blockfed.server.coordinator.updates.prepare import resume_uploads
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.admission import find_expired_uploads, is_overdue
@@ -95,9 +96,11 @@ class GroupScheduler:
     def start_due_batch(self, now: float, cutoff: float | None) -> bool:
         """Return whether uploads are due. If a compaction has claimed them, no batch starts."""
         context, group, open_round = self._context, self._group, self._context.state_store.round
-        if cutoff is None and (
-            self._is_holding(now) or not group.uploads.is_batch_due(context.federation.cluster, now)
-        ):
+        if cutoff is None and self._is_holding(now):
+            if group.assignment and (uploads := select_early_uploads(context, group.assignment)):
+                self._start_claimed_step(partial(self._add_early_sums, group.assignment), uploads)
+            return False
+        if cutoff is None and not group.uploads.is_batch_due(context.federation.cluster, now):
             return False
         # More than one batch, because some uploads may be claimed.
         max_count = None if open_round.may_defer_uploads else 2 * MAX_BATCH_UPDATES
@@ -108,9 +111,7 @@ class GroupScheduler:
             and (cutoff is None or upload.completed_at <= cutoff)
         ]
         if group.assignment and (batch := select_batch(uploads)):
-            claim = contextlib.ExitStack()
-            claim.enter_context(claim_uploads(batch))  # before a compaction can run
-            self._start_step(partial(self._run_batch, group.assignment, batch, claim))
+            self._start_claimed_step(partial(self._run_batch, group.assignment), batch)
         return bool(uploads)
 
     def _is_holding(self, now: float) -> bool:
@@ -177,6 +178,18 @@ class GroupScheduler:
         self._step = step
         self._step_signal.notify()
 
+    def _start_claimed_step(
+        self, step: Callable[[list[PendingUpload]], Awaitable[None]], uploads: list[PendingUpload]
+    ) -> None:
+        claim = contextlib.ExitStack()
+        claim.enter_context(claim_uploads(uploads))  # before a compaction can run
+
+        async def run_step() -> None:
+            with claim:
+                await step(uploads)
+
+        self._start_step(run_step)
+
     async def _run_steps(self) -> NoReturn:
         backoff = Backoff()
         while True:
@@ -208,18 +221,20 @@ class GroupScheduler:
             else:
                 context.set_assignment(group, None)
 
-    async def _run_batch(
-        self, assignment: Assignment, batch: list[PendingUpload], claim: contextlib.ExitStack
-    ) -> None:
+    async def _add_early_sums(self, assignment: Assignment, uploads: list[PendingUpload]) -> None:
+        self._context.set_activity("the workers to sum the complete uploads")
+        with self._group.reassign_on_error():
+            await add_early_sums(self._context, assignment, uploads)
+
+    async def _run_batch(self, assignment: Assignment, batch: list[PendingUpload]) -> None:
         context, faults, started_at = self._context, {}, get_monotonic_time()
-        with claim:
-            if not context.state_store.round.is_sealed:
-                context.set_activity("the mask service to check a batch's envelopes")
-                declarations = {upload.site: upload.declaration for upload in batch}
-                faults = await context.aggregation.validate_updates(declarations)
-            context.set_activity("the workers to fold a batch of updates")
-            with self._group.reassign_on_error():
-                await run_batch(context, assignment, batch, faults)
+        if not context.state_store.round.is_sealed:
+            context.set_activity("the mask service to check a batch's envelopes")
+            declarations = {upload.site: upload.declaration for upload in batch}
+            faults = await context.aggregation.validate_updates(declarations)
+        context.set_activity("the workers to fold a batch of updates")
+        with self._group.reassign_on_error():
+            await run_batch(context, assignment, batch, faults)
         self._group.failure_count = 0
         self._group.uploads.scale_batch_delay(
             context.federation.cluster,

@@ -106,6 +106,9 @@ class Shard:
             )
 
     async def compact_uploads(self, command: Compact, staging: Staging) -> None:
+        if command.keeps_payloads:
+            await self._add_early_sums(command, staging)
+            return
         delegated_indexes = {index for member in command.members for index in member.delegates}
         for index in sorted(delegated_indexes.union(self.chunks)):
             chunk = self._layout.chunks[index]
@@ -115,6 +118,13 @@ class Shard:
                 await asyncio.sleep(0)
         upload_ids = {member.upload_id for member in command.members}
         staging.remove_speculative_sums(upload_ids.__contains__)
+
+    async def _add_early_sums(self, command: Compact, staging: Staging) -> None:
+        """Omit the delegated chunks, whose sums could be larger than their payloads."""
+        for chunk in self.chunks.values():
+            if members := _select_members(chunk, command.members, None):
+                await staging.add_early_sum(chunk, members)
+                await asyncio.sleep(0)
 
     async def compute_partial_sums(
         self, request: ReadPartialSums, staging: Staging

@@ -19,6 +19,7 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import FrameHeader
 from blockfed.protocol.sites import Grant, SequenceId
 from blockfed.protocol.workers import FoldMember, StagedSummary
+from blockfed.server.worker.early_sums import EarlySums
 from blockfed.server.worker.speculation import SpeculativeSums, StagedSum
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.storage.spill_file import SpilledPayload, SpillStore
@@ -166,6 +167,7 @@ class Staging:
         self._foreign_budget = foreign_budget
         self._foreign_bytes = 0
         self._speculative_sums = SpeculativeSums()
+        self._early_sums = EarlySums()
 
     @property
     def free_memory_bytes(self) -> int:
@@ -241,9 +243,10 @@ class Staging:
             weighted_sum = chunks[member.upload_id].weighted_sum
             weights = weights_by_sum[weighted_sum] if weighted_sum else own_weights
             weights[member.upload_id] = member.weights[chunk.block]
-        if speculative_sum := self._speculative_sums.take_sum(chunk.index, own_weights):
-            weights_by_sum[speculative_sum] = speculative_sum.weights
-            own_weights = {i: w for i, w in own_weights.items() if i not in speculative_sum.weights}
+        for cache in (self._early_sums, self._speculative_sums):
+            if cached_sum := cache.take_sum(chunk.index, own_weights):
+                weights_by_sum[cached_sum] = cached_sum.weights
+                own_weights = {i: w for i, w in own_weights.items() if i not in cached_sum.weights}
         for upload_id, weight in own_weights.items():
             staged = chunks[upload_id]
             payload = staged.payload or await self._read_spilled_payload(upload_id, staged)
@@ -254,6 +257,22 @@ class Staging:
                 raise RequestError(ErrorCode.MISSING_STATE, detail)
             terms.append((weighted_sum.payload, 1))
         return terms
+
+    async def add_early_sum(self, chunk: Chunk, members: Sequence[FoldMember]) -> None:
+        """Add `members` to the cached sum of `chunk`, unless it has them. Their payloads stay."""
+        old_sum = self._early_sums.get_sum(chunk.index)
+        old_weights = old_sum.weights if old_sum else {}
+        members = [member for member in members if member.upload_id not in old_weights]
+        originals = {m.upload_id: self._get_chunk(m.upload_id, chunk) for m in members}
+        terms = await self.read_terms(chunk, members)
+        if (
+            terms
+            and old_sum is self._early_sums.get_sum(chunk.index)
+            and originals == {i: self._get_chunk(i, chunk) for i in originals}
+        ):
+            weights = old_weights | {m.upload_id: m.weights[chunk.block] for m in members}
+            total = sum_terms([*terms, (old_sum.payload, 1)] if old_sum else terms)
+            self._early_sums.store_sum(chunk.index, StagedSum(weights, total))
 
     async def sum_chunks(
         self, group_id: SequenceId, chunk: Chunk, members: Sequence[FoldMember]
@@ -282,6 +301,7 @@ class Staging:
 
     def remove_speculative_sums(self, is_obsolete: Callable[[SequenceId], bool]) -> None:
         self._speculative_sums.remove_sums(is_obsolete)
+        self._early_sums.remove_sums(is_obsolete)
 
     def remove_moved_chunks(self, owned_indexes: Container[int]) -> None:
         """Free the space that the grants of an earlier placement reserved."""

@@ -114,6 +114,11 @@ class PendingUpload:
     is_claimed: bool = False  # by a running batch or compaction
     compaction: CompactedUploads | None = None
     summed_fraction: float = 0  # of its chunks, which need no staging space
+    # Set by an early sum, with the assignment's ID. Its staged chunks change only with that.
+    prepared: tuple[SequenceId, PreparedUpload] | None = None
+
+    def get_prepared(self, assignment_id: SequenceId) -> PreparedUpload | None:
+        return self.prepared[1] if self.prepared and self.prepared[0] == assignment_id else None
 
     @cached_property
     def record_bytes(self) -> int:

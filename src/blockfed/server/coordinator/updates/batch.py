@@ -157,7 +157,10 @@ async def select_staged_uploads(
 ) -> dict[PendingUpload, PreparedUpload]:
     """Return the undecided uploads that are fully staged, with their whole compactions."""
     completions = {upload: upload.completion for upload in uploads if upload.completion}
-    results = await prepare_uploads(context, assignment, completions)
+    results = {u: prepared for u in completions if (prepared := u.get_prepared(assignment.id))}
+    results |= await prepare_uploads(
+        context, assignment, (u for u in completions if u not in results)
+    )
     checked_uploads = [
         upload
         for upload, completion in completions.items()

@@ -41,7 +41,7 @@ def select_closing_uploads(context: LeaderContext, cutoff: float | None) -> Clos
     ):
         return {}
     # Only a record ends a void, and tells the replay and the study's end that the update counts.
-    awaited_sites = {update.site for update in (*table.voided, *table.persisted.values())}
+    awaited_sites = {u.site for u in table.voided} | {u.site for u in table.persisted.values()}
     now, uploads_by_group = get_monotonic_time(), {}
     for group in (assignment.group for assignment in context.list_assignments()):
         complete = group.uploads.list_complete_uploads()

@@ -10,13 +10,16 @@ others send their whole updates again.
 """
 
 import logging
+from collections.abc import Mapping
 from typing import NoReturn
 
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import COMPACT, Compact
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.rules.uploads import (
     CompactedUploads,
+    FoldTerm,
     PendingUpload,
     claim_uploads,
 )
@@ -76,6 +79,20 @@ async def _compact_uploads(
         return
     for upload, member in members.items():
         assignment.group.uploads.add_to_compaction(upload, compaction, member.term.weights)
+    await send_compact_commands(context, assignment, compaction.id, members)
+    for upload in members:
+        assignment.group.uploads.set_summed_fraction(upload, 1)
+    assignment.group.admission_signal.notify()
+
+
+async def send_compact_commands(
+    context: LeaderContext,
+    assignment: Assignment,
+    group_id: SequenceId,
+    members: Mapping[PendingUpload, FoldTerm],
+    *,
+    keeps_payloads: bool = False,
+) -> None:
     workers = assignment.placement.workers
     await assignment.group.send_commands(
         workers,
@@ -84,11 +101,9 @@ async def _compact_uploads(
             sequence_id=context.issue_sequence_id(),
             worker_id=worker.worker_id,
             assignment_id=assignment.id,
-            group_id=compaction.id,
+            group_id=group_id,
             members=tuple(member.build_term(worker_index) for member in members.values()),
+            keeps_payloads=keeps_payloads,
         ),
         bytes_per_worker=context.layout.size * len(members) / 10 / len(workers),
     )
-    for upload in members:
-        assignment.group.uploads.set_summed_fraction(upload, 1)
-    assignment.group.admission_signal.notify()
