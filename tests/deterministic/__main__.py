@@ -8,6 +8,7 @@ import traceback
 from collections import Counter
 from functools import partial
 
+from tests.deterministic.burst import run_burst_schedule
 from tests.deterministic.combined import run_combined_schedule
 from tests.deterministic.degraded import run_degraded_schedule
 from tests.deterministic.masked import run_masked_schedule
@@ -39,6 +40,7 @@ def main():
     parser.add_argument("--count", type=int, default=1000)
     parser.add_argument("--processes", type=int, help="default: one for each core")
     parser.add_argument("--trace", action="store_true", help="print the first seed's messages")
+    parser.add_argument("--burst", action="store_true", help="see burst.py")
     parser.add_argument("--combined", action="store_true", help="see combined.py")
     parser.add_argument("--degraded", action="store_true", help="see degraded.py")
     parser.add_argument("--masked", action="store_true", help="see masked.py")
@@ -49,6 +51,7 @@ def main():
     arguments = parser.parse_args()
     run = run_combined_schedule if arguments.combined else run_schedule
     run = run_degraded_schedule if arguments.degraded else run
+    run = run_burst_schedule if arguments.burst else run
     run = run_masked_schedule if arguments.masked else run
     run = run_revalidation_schedule if arguments.revalidation else run
     run = run_quarantine_schedule if arguments.quarantine else run

@@ -9,7 +9,7 @@ import numpy as np
 
 from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
-from blockfed.protocol.workers import RECONCILE
+from blockfed.protocol.workers import FOLD, RECONCILE
 from blockfed.server.coordinator.records import (
     BATCH_PREFIX,
     PERSISTED_PREFIX,
@@ -71,6 +71,7 @@ class Auditor:
         self._once_frozen_blocks = set()
         self._last_batch_ids = {}  # by group name, of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
+        self._backed_up_batch_ids = set()  # those of a fold with a backup
         self._damaged_sizes = {}  # by node and path
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
@@ -217,6 +218,8 @@ class Auditor:
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
             self._exempt_files.setdefault(callee, {}).setdefault(message.record.digest, [])
+        elif step == FOLD.path and not (is_reply or message.skips_backup):
+            self._backed_up_batch_ids.add(message.sequence_id)
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
 
@@ -260,8 +263,14 @@ class Auditor:
         for key, value in transaction.puts.items():
             if BATCH_PREFIX in key and (batch := BatchRecord.decode(value)).discards_accumulators:
                 self._audit_void(batch.voided_groups)
+            elif BATCH_PREFIX in key and batch.updates:
+                self._audit_acceptance(batch)
         if transaction.deleted_prefixes or any(BATCH_PREFIX in key for key in transaction.puts):
             self._read_last_batch_ids()
+
+    def _audit_acceptance(self, batch):
+        if batch.batch_id not in self._backed_up_batch_ids:
+            self._fail("store", f"batch {batch.batch_id} is recorded without a backup")
 
     def _audit_void(self, group_names=()):
         self.void_count += 1

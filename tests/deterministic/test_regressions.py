@@ -25,7 +25,9 @@ from tests.deterministic.config import BASE_PROBE, Config
 from tests.deterministic.schedule import run_schedule
 
 
-def run_scenario(scenario, recent_versions=None, worker_count=3, is_masked=False, seed=0):
+def run_scenario(
+    scenario, recent_versions=None, worker_count=3, is_masked=False, seed=0, batch_size=25
+):
     rounds = RoundConfig(duration_seconds=4, min_contributors=2, max_staleness=3)
     config = Config(
         probe=BASE_PROBE.replace(is_masked=is_masked),
@@ -34,7 +36,7 @@ def run_scenario(scenario, recent_versions=None, worker_count=3, is_masked=False
             modalities={"rare": ModalityConfig(min_contributors=BASE_PROBE.rare_site_count)},
             retention=RetentionConfig(recent_versions=recent_versions, daily_versions=0),
         ),
-        cluster=ClusterConfig(chunk_bytes=BASE_PROBE.chunk_bytes),
+        cluster=ClusterConfig(chunk_bytes=BASE_PROBE.chunk_bytes, batch_size=batch_size),
         worker_count=worker_count,
         staging_memory_bytes=1 << 20,
         staging_disk_bytes=0,

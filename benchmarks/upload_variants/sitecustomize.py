@@ -1,0 +1,71 @@
+"""Switches the parts of the upload pipeline on and off by round, to time each one in one cluster.
+
+Start the replicas with this directory in PYTHONPATH, and with variants that the rounds use in turn:
+
+    UPLOAD_VARIANTS=all,none,batch+hold,all-window
+
+A variant is `all`, `none`, parts joined by `+`, or `all` and the parts to omit joined by `-`.
+After each round, the leader writes a line with `upload variant` to its standard error. It has the
+seconds from the first declaration to 90% and all of the completions, and to the commit.
+"""
+
+import os
+import sys
+import time
+from unittest import mock
+
+PARTS = {"batch", "hold", "window", "closing", "sums"}
+
+
+def parse_variant(name):
+    first, *omitted_parts = name.split("-")
+    parts = {"all": PARTS, "none": set()}.get(first, set(first.split("+")))
+    if unknown_parts := parts.union(omitted_parts) - PARTS:
+        raise SystemExit(f"UPLOAD_VARIANTS has {sorted(unknown_parts)}; expected {sorted(PARTS)}")
+    return parts.difference(omitted_parts)
+
+
+def install_variants(names):
+    from blockfed.server.coordinator import group_scheduler, scheduler
+    from blockfed.server.coordinator.context import LeaderContext
+    from blockfed.server.coordinator.rules import hold, uploads
+    from blockfed.server.coordinator.rules.lifecycle import Event, UpdateTable
+    from blockfed.server.coordinator.workers.admission_window import AdmissionWindow
+
+    disabling_patches = {
+        "batch": mock.patch.object(uploads, "MAX_BATCH_UPDATES", 100),
+        "hold": mock.patch.object(hold.BurstHold, "is_active", lambda *_: False),
+        "window": mock.patch.object(AdmissionWindow, "acquire_slot", lambda *_: True),
+        "closing": mock.patch.object(scheduler, "select_closing_uploads", lambda *_: {}),
+        "sums": mock.patch.object(group_scheduler, "select_early_uploads", lambda *_: []),
+    }
+    variants, times = list(map(parse_variant, names)), {Event.DECLARE: [], Event.COMPLETE: []}
+    build_schedule, apply_event = LeaderContext.build_schedule, UpdateTable._apply_upload_event
+
+    def record_event(table, upload, event):
+        times.get(event, []).append(time.monotonic())
+        apply_event(table, upload, event)
+
+    def select_variant(context):
+        number, (starts, ends) = context.state_store.round.number, times.values()
+        if starts and ends:
+            print(
+                f"upload variant {names[(number - 2) % len(names)]} version {number - 1}:",
+                f"complete_90={ends[len(ends) * 9 // 10] - starts[0]:.2f}",
+                f"complete={ends[-1] - starts[0]:.2f}",
+                f"committed={time.monotonic() - starts[0]:.2f}",
+                file=sys.stderr,
+                flush=True,
+            )
+        starts.clear()
+        ends.clear()
+        mock.patch.stopall()
+        for part in PARTS - variants[(number - 1) % len(names)]:
+            disabling_patches[part].start()
+        return build_schedule(context)
+
+    LeaderContext.build_schedule, UpdateTable._apply_upload_event = select_variant, record_event
+
+
+if "UPLOAD_VARIANTS" in os.environ:
+    install_variants(os.environ["UPLOAD_VARIANTS"].split(","))
