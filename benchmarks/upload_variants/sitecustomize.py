@@ -49,14 +49,13 @@ def install_variants(names):
     def select_variant(context):
         number, (starts, ends) = context.state_store.round.number, times.values()
         if starts and ends:
-            print(
-                f"upload variant {names[(number - 2) % len(names)]} version {number - 1}:",
-                f"complete_90={ends[len(ends) * 9 // 10] - starts[0]:.2f}",
-                f"complete={ends[-1] - starts[0]:.2f}",
-                f"committed={time.monotonic() - starts[0]:.2f}",
-                file=sys.stderr,
-                flush=True,
+            line = (
+                f"upload variant {names[(number - 2) % len(names)]} version {number - 1}: "
+                f"complete_90={ends[len(ends) * 9 // 10] - starts[0]:.2f} "
+                f"complete={ends[-1] - starts[0]:.2f} "
+                f"committed={time.monotonic() - starts[0]:.2f}\n"
             )
+            os.write(sys.stderr.fileno(), line.encode())  # at once, because a thread logs too
         starts.clear()
         ends.clear()
         mock.patch.stopall()
