@@ -6,6 +6,7 @@ recorded beside it. See journal/upload-pipeline.md.
 """
 
 import contextlib
+import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_all, run_until_first
@@ -26,6 +27,8 @@ from blockfed.server.coordinator.workers.group import WorkerGroup
 MAX_COMMIT_SECONDS = 10  # after which the sites of a closing batch no longer wait for its commit
 
 ClosingUploads = Mapping[WorkerGroup, list[PendingUpload]]
+
+logger = logging.getLogger(__name__)
 
 
 def select_closing_uploads(context: LeaderContext, cutoff: float | None) -> ClosingUploads:
@@ -85,6 +88,9 @@ class ClosingStep:
             await run_all(self._fold_batch(batch, skips_backup=True) for batch in batches)
             if not all(batch.is_still_valid() for batch in batches):
                 return
+            logger.info(
+                "round %d closes with a batch of %d", self._round.number, len(self._uploads)
+            )
             # A cancelled write would still apply, after its accumulators are no longer pinned.
             error, *_ = await run_all(
                 [self._run_commit(commit(batches)), *map(self._accept_when_due, batches)]
