@@ -7,6 +7,7 @@ import pytest
 
 from blockfed.testing.faults.experiment import wait_until
 from blockfed.testing.faults.plan import Plan
+from blockfed.testing.history.events import OBSERVER
 from tests.faults.harness import start_scenario
 
 GATE_MODULE_DIRECTORY = Path(__file__).with_name("closing_gates")
@@ -28,6 +29,7 @@ def scenario(tmp_path_factory, gate_directory):
         patches.setenv("PYTHONPATH", str(GATE_MODULE_DIRECTORY), prepend=os.pathsep)
         patches.setenv("CLOSING_GATE_DIRECTORY", str(gate_directory))
         with start_scenario(tmp_path_factory.mktemp("closing"), plan, **sections) as scenario:
+            scenario.cluster.operator.update_site(OBSERVER, is_read_only=True)
             yield scenario
 
 
