@@ -201,7 +201,7 @@ def test_largest_acceptances_fit_their_transactions_and_have_checksums():
             batch = build_batch(state_store, [upload])
             norms = dict.fromkeys(upload.declaration.example_counts, -LONGEST_FLOAT)
             update = batch.updates[0].replace(norms=norms, buffer_norms=norms)
-            batch = batch.replace(updates=(update,), checksums={upload.site: 2**64 - 1})
+            batch = batch.replace(updates=(update,), credential_ids={})
             await state_store.record_batch(batch, {}, lambda: True)
         await void_round(state_store, {})
         await state_store._carry_acceptances(())
