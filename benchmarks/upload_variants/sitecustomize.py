@@ -33,11 +33,11 @@ def install_variants(names):
     from blockfed.server.coordinator.workers.admission_window import AdmissionWindow
 
     disabling_patches = {
-        "batch": mock.patch.object(uploads, "MAX_BATCH_UPDATES", 100),
-        "hold": mock.patch.object(hold.BurstHold, "is_active", lambda *_: False),
-        "window": mock.patch.object(AdmissionWindow, "acquire_slot", lambda *_: True),
-        "closing": mock.patch.object(scheduler, "select_closing_uploads", lambda *_: {}),
-        "sums": mock.patch.object(group_scheduler, "select_early_uploads", lambda *_: []),
+        "batch": (uploads, "MAX_BATCH_UPDATES", 100),
+        "hold": (hold.BurstHold, "is_active", lambda *_: False),
+        "window": (AdmissionWindow, "acquire_slot", lambda *_: True),
+        "closing": (scheduler, "select_closing_uploads", lambda *_: {}),
+        "sums": (group_scheduler, "select_early_uploads", lambda *_: []),
     }
     variants, times = list(map(parse_variant, names)), {Event.DECLARE: [], Event.COMPLETE: []}
     build_schedule, apply_event = LeaderContext.build_schedule, UpdateTable._apply_upload_event
@@ -60,7 +60,7 @@ def install_variants(names):
         ends.clear()
         mock.patch.stopall()
         for part in PARTS - variants[(number - 1) % len(names)]:
-            disabling_patches[part].start()
+            mock.patch.object(*disabling_patches[part]).start()
         return build_schedule(context)
 
     LeaderContext.build_schedule, UpdateTable._apply_upload_event = select_variant, record_event
