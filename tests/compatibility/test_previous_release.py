@@ -177,13 +177,18 @@ def test_old_site_learns_of_the_finish_and_continues_after_it(tmp_path, previous
     inputs = write_init_inputs(tmp_path, config, tensors)
     cluster = resources.enter_context(LocalCluster(*inputs, tmp_path, 1, 1, partitionable=False))
     operator, path = cluster.operator, cluster.enroll_site("site")
-    site = Program(resources, path, previous_source, programs.train_continuously, path)
 
-    wait_until(lambda: "the study finished with version 2" in site.read_log(), TIMEOUT)
+    def run_job():
+        site = Program(resources, path, previous_source, programs.train_continuously, path)
+        assert site.process.wait(TIMEOUT) == 0, site.read_log()
+        status = operator.get_status(TIMEOUT)
+        return status.is_finished, status.latest.number
+
+    assert run_job() == (True, 2)
     operator.change_settings({"stopping.max_rounds": 3}, TIMEOUT)
     assert operator.resume_study(TIMEOUT) == 3
 
-    wait_until(lambda: "the study finished with version 4" in site.read_log(), TIMEOUT)
+    assert run_job() == (True, 4)
 
 
 def test_old_sites_keep_training_in_both_loops_across_an_extension(
