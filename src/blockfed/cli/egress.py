@@ -50,6 +50,8 @@ def _describe_line(line: LogLine) -> str:
     if (record := line.record or line.partial_record) is None:
         return "an incomplete line, as a crash before sending leaves it"
     parts = [f"{record.time:%F %T} UTC, {'resumed ' * record.is_resumed}{record.kind}"]
+    if record.study:
+        parts.append(f"study {record.study}")
     if declaration := record.declaration:
         parts[0] += f" {declaration.update_id} from version {declaration.base.number}"
     if destination := record.destination:

@@ -16,8 +16,11 @@ from blockfed.client.announcements import AnnouncementFollower
 from blockfed.client.connection import Connection, open_network
 from blockfed.client.directory_watcher import watch_directory
 from blockfed.client.progress import CallbackExitError
+from blockfed.client.site_directory import SiteDirectory
+from blockfed.client.study_leader import locate_replicas, select_study_leader
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import BlockfedError
+from blockfed.protocol.rpc import Address
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.thread_pool import ThreadPool
@@ -31,16 +34,19 @@ Result = TypeVar("Result")
 
 
 class Session:
-    def __init__(self, directory: str | os.PathLike[str]) -> None:
-        self.directory = Path(directory).absolute()  # the caller may change directory
+    def __init__(self, directory: str | os.PathLike[str], *, study: str | None = None) -> None:
+        # It is absolute, because the caller may change directory.
+        self._paths = SiteDirectory(Path(directory).absolute(), study)
+        self.directory, self.study_name = self._paths.root, self._paths.study_name
         self._network, self.connection = open_network(self.directory)
-        self._leader = LeaderClient(self._network, self.connection.replicas)
+        self._enrollment_leader = LeaderClient(self._network, self.connection.replicas)
+        self._leader = select_study_leader(self._enrollment_leader, self._paths.further_study_name)
         credentials = self._network.credentials
         self._renewer = Renewer(
             self.directory, self._write_credential, credentials, self._report_renewal
         )
         self._follower = AnnouncementFollower(
-            self.directory, credentials.peer.role, self._leader, self._renewer
+            self.directory, credentials.peer.role, self._enrollment_leader, self._renewer
         )
         self._stop_requested = asyncio.Event()
         self._is_closed = False
@@ -74,6 +80,10 @@ class Session:
     def refresh_directory(self, timeout: float | None = None) -> None:
         """Adopt a new certificate authority and new replica addresses, as each fetch also does."""
         self.run_coroutine(self._follower.adopt_announcement(), timeout)
+
+    def list_replicas(self, timeout: float | None = None) -> tuple[Address, ...]:
+        """Return the addresses of the study's replicas. `connection` has the default study's."""
+        return self.run_coroutine(locate_replicas(self._leader), timeout)
 
     def run_coroutine(
         self, coroutine: Coroutine[Any, Any, Result], timeout: float | None
@@ -124,7 +134,7 @@ class Session:
     def _adopt_connection(self, connection: Connection) -> None:
         if connection.replicas != self.connection.replicas:
             self.connection = connection
-            self._leader.move_replicas(connection.replicas)
+            self._enrollment_leader.move_replicas(connection.replicas)
 
     def _describe_wait(self) -> str | None:
         return None
@@ -133,7 +143,7 @@ class Session:
         pass
 
     async def _write_credential(self) -> None:
-        await request_certificate(self._leader, self.directory)
+        await request_certificate(self._enrollment_leader, self._paths.root)
 
     async def _report_renewal(self, directory: Path) -> None:
         """The leader logs the certificates that it signs."""

@@ -18,6 +18,7 @@ from blockfed.client.fetch import Profile, VersionUnavailableError
 from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.session import RENEWAL_GRACE_SECONDS
+from blockfed.client.site_directory import select_study
 from blockfed.client.threads import short_switch_interval
 from blockfed.client.version_cache import Version
 from blockfed.model.evaluation import RequestedEvaluation
@@ -33,6 +34,7 @@ from blockfed.site.evaluation import (
 )
 from blockfed.site.exit_hook import exit_handlers, has_last_hook_run
 from blockfed.site.privacy.budget import BudgetLedger
+from blockfed.site.privacy.policy import check_participation
 from blockfed.site.private_versions import SiteReader
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
@@ -98,11 +100,13 @@ class Client(SiteReader):
         self,
         site_directory: str | os.PathLike[str],
         *,
+        study: str | None = None,
         exit_timeout: float | None = None,
         training_script: TrainingScript = None,
     ) -> None:
         script_digest = compute_script_digest(training_script)
-        super().__init__(site_directory)
+        check_participation(study_path := select_study(site_directory, study).study_path)
+        super().__init__(study_path)
         # It limits the persistence at the interpreter's exit. A thread cannot wait for longer.
         self._exit_timeout = exit_timeout and min(exit_timeout, threading.TIMEOUT_MAX)
         self._site = Site(self.directory, self._leader, self._start_threads, script_digest)

@@ -3,10 +3,10 @@
 import os
 from collections.abc import Collection, Mapping
 from dataclasses import replace
-from pathlib import Path
 from typing import Any
 
 from blockfed.client.frozen_base import read_cached_tensor
+from blockfed.client.site_directory import select_study
 from blockfed.client.version_cache import Version, VersionCache
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
@@ -77,10 +77,14 @@ class DryRun:
     """The offline counterpart of `Client`. It opens no socket, and neither logs nor queues."""
 
     def __init__(
-        self, site_directory: str | os.PathLike[str], *, training_script: TrainingScript = None
+        self,
+        site_directory: str | os.PathLike[str],
+        *,
+        study: str | None = None,
+        training_script: TrainingScript = None,
     ) -> None:
         self._script_digest = compute_script_digest(training_script)
-        self.directory = Path(site_directory).absolute()
+        self.directory = select_study(site_directory, study).study_path.absolute()
         read_policy(self.directory)  # an invalid file raises before any training
         if (profile := read_pinned_profile(self.directory)) is None:
             raise self._create_cache_error("the federation's schema")

@@ -11,6 +11,7 @@ from pathlib import Path
 from types import TracebackType
 
 from blockfed.client.session import Session
+from blockfed.client.site_directory import select_study
 from blockfed.errors import BlockfedError
 from blockfed.protocol.study import CLASS_NAME_PATTERN, REPORT_ERROR, ErrorReport
 from blockfed.site.privacy.egress_log import find_records
@@ -26,7 +27,9 @@ class _ErrorSession(Session):
         self.run_coroutine(self._leader.call(REPORT_ERROR, report), REPORT_TIMEOUT_SECONDS)
 
 
-def report_error(site_directory: str | os.PathLike[str], error: BaseException) -> None:
+def report_error(
+    site_directory: str | os.PathLike[str], error: BaseException, *, study: str | None = None
+) -> None:
     """Show the class name of `error` in `blockfed status`, if the site's policy allows it.
 
     It waits for 3 seconds at most, and only logs a failure. The PyTorch loops call it themselves.
@@ -34,8 +37,9 @@ def report_error(site_directory: str | os.PathLike[str], error: BaseException) -
     names = (base.__name__ for base in type(error).__mro__)
     report = ErrorReport(error_class=next(n for n in names if re.fullmatch(CLASS_NAME_PATTERN, n)))
     try:
-        EgressGuard(Path(site_directory)).authorize_error(report.error_class)
-        with _ErrorSession(site_directory) as session:
+        directory = select_study(site_directory, study).study_path
+        EgressGuard(directory).authorize_error(report.error_class)
+        with _ErrorSession(directory) as session:
             session.send_report(report)
     except (BlockfedError, OSError, RuntimeError) as failure:  # no thread starts at the exit
         logger.info("%s was not reported to the operator: %s", report.error_class, failure)

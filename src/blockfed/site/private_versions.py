@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import Collection
 from pathlib import Path
 
@@ -10,6 +11,7 @@ from blockfed.client.fetch import Profile, VersionUnavailableError
 from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.reader import VersionReader
+from blockfed.client.site_directory import select_study
 from blockfed.client.version_cache import Version
 from blockfed.client.version_file import write_version_file
 from blockfed.errors import BlockfedError
@@ -19,7 +21,7 @@ from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import GET_VERSION_NAMES, VersionNames
 from blockfed.site.highest_version import read_highest_version
 from blockfed.site.pinned_profile import check_pinned_schema
-from blockfed.site.privacy.policy import read_policy
+from blockfed.site.privacy.policy import check_participation, read_policy
 from blockfed.storage.model_file import ModelFile, write_safetensors
 
 PRIVATE_FILE_NAME = "private.safetensors"  # the current values
@@ -93,6 +95,10 @@ def _open_private_file(
 
 
 class SiteReader(VersionReader):
+    def __init__(self, site_directory: str | os.PathLike[str], *, study: str | None = None) -> None:
+        super().__init__(select_study(site_directory, study).study_path)
+        self.directory = self._paths.study_path
+
     def export_site_model(
         self,
         path: str | Path,
@@ -121,6 +127,7 @@ class SiteReader(VersionReader):
             delete_unneeded_files(self.directory, names)
 
     async def _fetch_profile(self) -> Profile:
+        await asyncio.to_thread(check_participation, self.directory)
         profile = await super()._fetch_profile()  # an export must work with a read-only directory
         await asyncio.to_thread(check_pinned_schema, self.directory, profile.layout.schema)
         return profile

@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError
 from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.client.verified_chunks import VerifiedChunks
 from blockfed.client.version_cache import CorruptBaseError, Version, VersionCache
 from blockfed.concurrency import cancel_tasks
@@ -35,7 +36,12 @@ from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.pinned_profile import fetch_pinned_profile, pin_profile, read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.masking import fetch_masking_parameters
-from blockfed.site.privacy.policy import PolicyError, read_policy, write_default_policy
+from blockfed.site.privacy.policy import (
+    PolicyError,
+    check_participation,
+    read_policy,
+    write_default_policy,
+)
 from blockfed.site.rounds import PauseLog
 from blockfed.site.submission.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
@@ -303,7 +309,8 @@ class Site:
                 content_digest = builder.compute_content_digest(entry)
                 await asyncio.to_thread(record_content, self._directory, update_id, content_digest)
                 if self._ledger:
-                    await asyncio.to_thread(self._ledger.record_update, update_id)
+                    study = SiteDirectory(self._directory).further_study_name
+                    await asyncio.to_thread(self._ledger.record_update, update_id, study)
                 if masking:  # the log has to name the stored mask, which a retry's draft lacks
                     self._egress.check_update(entry.record)
                 elif update_id not in self.pending_updates:  # a retry sends nothing
@@ -414,6 +421,7 @@ class Site:
 
     def _record_fetch(self, profile: Profile, version: VersionId) -> bool:
         """Return False if a concurrent fetch, even another process's, has exposed a higher one."""
+        check_participation(self._directory)
         self._egress.check_profile(profile)
         if not record_version(self._directory, version, self._leader.attestation):
             return False

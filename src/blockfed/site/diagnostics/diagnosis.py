@@ -11,6 +11,8 @@ from pathlib import Path
 
 from blockfed.client.connection import open_network
 from blockfed.client.fetch import fetch_profile
+from blockfed.client.site_directory import SiteDirectory
+from blockfed.client.study_leader import locate_replicas, select_study_leader
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import MAX_TRANSFER_FRACTION
@@ -30,7 +32,7 @@ from blockfed.site.diagnostics.tls_diagnostics import (
     fetch_certificate,
 )
 from blockfed.site.privacy.masking import UpdateMask, fetch_masking_parameters
-from blockfed.site.privacy.policy import PolicyError, read_policy
+from blockfed.site.privacy.policy import PolicyError, PolicyFile, read_policy
 from blockfed.site.privacy.residency import check_server_regions
 from blockfed.transport.connections.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
@@ -66,8 +68,8 @@ class Finding(Record):
 
 class Diagnosis:
     def __init__(self, directory: Path) -> None:
-        self._directory = directory
-        self._network, self._connection = open_network(directory)
+        self._directory, self._paths = directory, SiteDirectory(directory)
+        self._network, self._connection = open_network(self._paths.root)
         self._findings: list[Finding] = []
         self._clock_offset_seconds = 0.0  # how far this machine is ahead of the replicas
         # Only this network ignores dates, so that it can read the time despite a wrong clock.
@@ -83,7 +85,9 @@ class Diagnosis:
     async def run_checks(self) -> list[Finding]:
         async with self._network:
             with self._record_failure("directory"):
-                check_site_directory(self._directory)
+                check_site_directory(
+                    self._directory if self._directory.exists() else self._paths.root
+                )
             with self._record_failure("policy"):
                 self._check_policy()
             with self._record_failure("key"):
@@ -109,14 +113,14 @@ class Diagnosis:
 
     def _check_policy(self) -> None:
         try:
-            read_policy(self._directory)
-        except ConfigurationError as error:
+            PolicyFile(self._directory).check_study()
+        except (ConfigurationError, PolicyError) as error:
             raise CheckError(
                 str(error), "Correct the file; until then, no update is sent."
             ) from None
 
     def _check_key_mode(self) -> None:
-        path = self._directory / CREDENTIAL_FILE_NAME
+        path = self._paths.root / CREDENTIAL_FILE_NAME
         if path.stat().st_mode & 0o077:
             remedy = f"Run `chmod 600 {path}`; on SMB, mount the share with file_mode=0600."
             raise CheckError("other users may read the private key", remedy)
@@ -194,13 +198,17 @@ class Diagnosis:
     async def _check_round(self, replicas: Sequence[Address]) -> None:
         if any(finding.subject == "certificate" and finding.remedy for finding in self._findings):
             return
-        leader = LeaderClient(self._network, replicas)
+        leader = select_study_leader(
+            LeaderClient(self._network, replicas), self._paths.further_study_name
+        )
         try:
             async with asyncio.timeout(REQUEST_TIMEOUT_SECONDS):
                 requirements = await leader.call(membership.GET_REQUIREMENTS, Empty())
         except TimeoutError:
             problem = f"no leader answers: {leader.describe_errors()}"
             raise CheckError(problem, "Fix any failure above; else tell the operator.") from None
+        if self._paths.further_study_name:
+            replicas = await self._check_nodes("study", await locate_replicas(leader)) or replicas
         if not requirements.workers:
             self._add_finding("workers", "none is running", "Tell the operator.")
         await self._check_nodes("workers", requirements.workers)

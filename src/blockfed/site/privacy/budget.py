@@ -11,6 +11,7 @@ from pathlib import Path
 from pydantic import ValidationError
 from safetensors import SafetensorError, safe_open
 
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.protocol.budget import (
@@ -39,7 +40,7 @@ from blockfed.storage.records import write_record
 from blockfed.transport.leader import LeaderClient
 
 LEDGER_FILE_NAME = "budget.json"
-RECENT_UPDATE_COUNT = 32
+RECENT_UPDATE_COUNT = 32  # in each study
 STATE_DIRECTORY_NAME = "differential-privacy"  # of private blocks and saved progress
 CHARGES_KEY = "blockfed.charges"  # in the metadata of those files
 
@@ -49,6 +50,7 @@ logger = logging.getLogger(__name__)
 class LedgerRecord(Record):
     charges: Charges
     # The spent epsilon at each of the latest updates, by ID. Only these updates may be sent.
+    # In a further study, the key is "STUDY/ID".
     update_epsilons: dict[str, float] = {}
 
 
@@ -65,10 +67,11 @@ os.register_at_fork(after_in_child=_last_jobs.clear)
 
 
 class BudgetLedger:
-    """One job's access to the ledger. Several processes may use one site directory."""
+    """One job's access to the ledger. Several processes and studies may use it at once."""
 
     def __init__(self, site_directory: Path) -> None:
-        self.directory = site_directory.absolute()
+        self._paths = SiteDirectory(site_directory.absolute())
+        self.directory = self._paths.root
         self._path = self.directory / LEDGER_FILE_NAME
         self._lock_path = self._path.with_suffix(".lock")
         self._job: _Job | None = None  # until the first charge or check of one
@@ -153,7 +156,7 @@ class BudgetLedger:
         await self._exchange_charges(leader, is_trusted=True)
         await self._exchange_charges(leader, is_trusted=False)  # stores the new tags
 
-    def record_update(self, update_id: str) -> None:
+    def record_update(self, update_id: str, study: str | None = None) -> None:
         """Permit the update to be sent, or raise if the merged charges exceed the budget."""
         with hold_file_lock(self._lock_path):
             record = self.read_file()
@@ -165,8 +168,15 @@ class BudgetLedger:
                     f"above the policy's {budget.epsilon:g}; nothing was sent. Raise epsilon to "
                     "send more"
                 )
-            items = [*record.update_epsilons.items(), (update_id, epsilon)][-RECENT_UPDATE_COUNT:]
-            self._write_file(record.replace(update_epsilons=dict(items)))
+            old_epsilons = _select_epsilons(record, study)
+            items = [*old_epsilons.items(), (update_id, epsilon)][-RECENT_UPDATE_COUNT:]
+            epsilons = {k: x for k, x in record.update_epsilons.items() if _get_study(k) != study}
+            epsilons |= {f"{study}/{k}" if study else k: x for k, x in items}
+            self._write_file(record.replace(update_epsilons=epsilons))
+
+    def read_update_epsilons(self, study: str | None) -> dict[str, float]:
+        """Return the spent epsilon at each of a study's latest updates, by ID."""
+        return _select_epsilons(self.read_file(), study)
 
     def _decode_file(self) -> LedgerRecord | None:
         """Return None if it is damaged. The charges of release 0.3.0 have no checksums."""
@@ -204,8 +214,8 @@ class BudgetLedger:
         write_record(self._path, record.replace(charges=Charges(jobs=jobs)))
 
     def _read_saved_charges(self, are_required: bool) -> Charges:
-        charges = Charges()
-        for path in (self.directory / STATE_DIRECTORY_NAME).glob("[!.]*.safetensors"):
+        charges, pattern = Charges(), f"{STATE_DIRECTORY_NAME}/[!.]*.safetensors"
+        for path in (x for study in self._paths.list_study_paths() for x in study.glob(pattern)):
             try:
                 with safe_open(path, "np") as file:
                     content = (file.metadata() or {}).get(CHARGES_KEY)
@@ -301,6 +311,15 @@ class BudgetLedger:
         if (budget := self.read_budget()) != self._check.budget:
             self._check = BudgetCheck(budget)
         return self._check.is_within_budget(charges)
+
+
+def _select_epsilons(record: LedgerRecord, study: str | None) -> dict[str, float]:
+    epsilons = record.update_epsilons.items()
+    return {key.rpartition("/")[2]: x for key, x in epsilons if _get_study(key) == study}
+
+
+def _get_study(update_key: str) -> str | None:
+    return update_key.rpartition("/")[0] or None
 
 
 def _has_charge(stored: Charges, job_id: str, charge: Charge) -> bool:

@@ -17,6 +17,7 @@ from typing import Annotated, BinaryIO, Literal, NamedTuple
 
 from pydantic import Field, ValidationError
 
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import BlockfedError
 from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Digest, Record
 from blockfed.protocol.evaluation import EvaluationRequest
@@ -47,6 +48,7 @@ class Destination(Record):
 class EgressRecord(Record):
     time: datetime = Field(default_factory=lambda: datetime.now(UTC))
     kind: Literal["update", "upload", "evaluation", "fault", "error", "statistics"]
+    study: Annotated[str | None, OMIT_IF_NONE] = None  # None: the default study
     policy_digest: Digest  # the SHA-256 of `policy.toml`
     is_resumed: Annotated[bool, OMIT_IF_EMPTY] = False  # from an earlier process's outbox
     declaration: Annotated[Declaration | None, OMIT_IF_NONE] = None
@@ -70,7 +72,8 @@ class LogLine(NamedTuple):
 
 def append_record(site_directory: Path, record: EgressRecord) -> None:
     """Return once `record` survives a power loss. Several processes may call this at once."""
-    path = site_directory / EGRESS_LOG_FILE_NAME
+    paths = SiteDirectory(site_directory)
+    path, record = paths.root / EGRESS_LOG_FILE_NAME, record.replace(study=paths.further_study_name)
     try:
         descriptor = os.open(path, os.O_RDWR | os.O_APPEND | os.O_CREAT, 0o600)
         with open(descriptor, "r+b", buffering=0) as file:
@@ -79,7 +82,7 @@ def append_record(site_directory: Path, record: EgressRecord) -> None:
             try:
                 digest, separator = _read_chain_end(file)
                 if digest == INITIAL_DIGEST:  # before any content, so no later writer skips it
-                    sync_directory(site_directory)
+                    sync_directory(paths.root)
                 body = record.encode().removesuffix(b"}")
                 digest = _extend_chain(digest, body)
                 remainder = b'%s%s,"digest":"%s"}\n' % (separator, body, digest.encode())
@@ -96,8 +99,8 @@ def append_record(site_directory: Path, record: EgressRecord) -> None:
 
 
 def read_log(site_directory: Path) -> Iterator[LogLine]:
-    """Yield the lines in order, and raise `EgressLogError` at the first that breaks the chain."""
-    path, digest = site_directory / EGRESS_LOG_FILE_NAME, INITIAL_DIGEST
+    """Yield the lines of all studies. Raises `EgressLogError` at one that breaks the chain."""
+    path, digest = SiteDirectory(site_directory).root / EGRESS_LOG_FILE_NAME, INITIAL_DIGEST
     if not path.exists():
         return
     with path.open("rb") as file:
@@ -113,13 +116,16 @@ def read_log(site_directory: Path) -> Iterator[LogLine]:
 
 
 def find_records(site_directory: Path, text: str) -> list[EgressRecord]:
-    """Return the records whose lines contain `text`, without verifying the chain."""
-    path, content = site_directory / EGRESS_LOG_FILE_NAME, text.encode()
+    """Return the study's records whose lines contain `text`, without verifying the chain."""
+    paths = SiteDirectory(site_directory)
+    path, content = paths.root / EGRESS_LOG_FILE_NAME, text.encode()
     if not path.exists():
         return []
     with path.open("rb") as file:
         lines = (_parse_line(line.removesuffix(b"\n")) for line in file if content in line)
-        return [record for _, _, record in lines if record]
+        return [
+            record for _, _, record in lines if record and record.study == paths.further_study_name
+        ]
 
 
 def _extend_chain(digest: str, content: bytes) -> str:

@@ -45,7 +45,7 @@ from blockfed.protocol.sites import (
 )
 from blockfed.security.envelopes import build_envelope, read_signing_key
 from blockfed.site.privacy.masked_update_ids import assign_update_id
-from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError, read_policy
+from blockfed.site.privacy.policy import PolicyError, get_policy_path, read_policy
 from blockfed.site.privacy.wide_chunks import MIN_NARROW_UNITS, NarrowChunkError, widen_chunks
 from blockfed.site.updates.delta import DeltaEncoder, find_largest_tensor
 from blockfed.transport.leader import LeaderClient
@@ -70,7 +70,7 @@ class UpdateMask:
         if policy.mask_service_key != parameters.service_key:
             raise PolicyError(
                 f"the servers name the mask service key {parameters.service_key}, which is not the "
-                f"mask_service_key in {site_directory / POLICY_FILE_NAME}; nothing was sent. "
+                f"mask_service_key in {get_policy_path(site_directory)}; nothing was sent. "
                 "Accept a new key only from the organization that runs the mask service"
             )
         if parameters.weight_limit is None:
@@ -290,7 +290,7 @@ async def fetch_masking_parameters(
 
 def check_masking_mode(site_directory: Path, profile: Profile) -> None:
     """Raise unless the site's policy and the federation agree on secure aggregation."""
-    path = site_directory / POLICY_FILE_NAME
+    path = get_policy_path(site_directory)
     is_pinned = read_policy(site_directory).mask_service_key is not None
     if is_pinned and not profile.is_masked:
         raise PolicyError(

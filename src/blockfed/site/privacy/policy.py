@@ -13,10 +13,12 @@ import numpy as np
 from pydantic import Field, StrictBool, ValidationError
 
 from blockfed.aggregation.weights import compute_weight_factor
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.client.version_cache import Version
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Layout
+from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import (
     Digest,
     PositiveCount,
@@ -29,6 +31,7 @@ from blockfed.protocol.code.records import SignerKey
 from blockfed.protocol.masks import Envelope
 from blockfed.protocol.regions import RegionNames
 from blockfed.protocol.sites import Declaration
+from blockfed.protocol.study import StudyName
 from blockfed.site.privacy.budget_accountant import PrivacyBudget
 from blockfed.site.updates.rounding import round_base
 from blockfed.storage.files import sync_directory, write_file_durably
@@ -57,6 +60,9 @@ EGRESS_STATEMENT = (
 
 DEFAULT_POLICY = """\
 # What this site may send. Only the site changes this file.
+
+# The studies in which this site takes part, if it is invited. The default is only "default".
+# allowed_studies = ["default", "lung"]
 
 # The shared blocks and the metrics that this site sends, by exact name. Without the key, all are
 # allowed, including blocks that the operator appends to the model later.
@@ -128,6 +134,7 @@ class WithdrawnUpdateError(PolicyError):
 
 
 class SitePolicy(Record):
+    allowed_studies: tuple[StudyName, ...] = (DEFAULT_STUDY_NAME,)
     allowed_blocks: tuple[str, ...] | None = None  # None: all
     allowed_metrics: tuple[str, ...] | None = None  # likewise
     allowed_statistics: tuple[str, ...] | None = None  # likewise
@@ -178,6 +185,8 @@ class PolicyFile:
 
     def __init__(self, site_directory: Path, is_resend: bool = False) -> None:
         self._is_resend = is_resend
+        paths = SiteDirectory(site_directory)
+        site_directory, self._study_name = paths.root, paths.study_name
         self.path = path = site_directory / POLICY_FILE_NAME
         marker_path = site_directory / MARKER_FILE_NAME
         remedy = f"restore it. The default applies only if neither it nor {marker_path} exists"
@@ -203,7 +212,15 @@ class PolicyFile:
                 marker_path.touch(0o600)
                 sync_directory(site_directory)
 
+    def check_study(self) -> None:
+        if self._study_name not in self.policy.allowed_studies:
+            self.refuse_egress(
+                f"this site does not take part in study {self._study_name!r}",
+                "To take part, add it to allowed_studies",
+            )
+
     def check_declaration(self, declaration: Declaration) -> None:
+        self.check_study()
         if names := _find_forbidden(declaration.example_counts, self.policy.allowed_blocks):
             self.refuse_egress(
                 f"the update has the blocks {names}",
@@ -318,8 +335,21 @@ class PolicyFile:
 
 def write_default_policy(site_directory: Path) -> None:
     """Create the policy file, unless it exists or the site has lost one with limits."""
-    if _needs_default(site_directory):
-        write_file_durably(site_directory / POLICY_FILE_NAME, DEFAULT_POLICY.encode())
+    if _needs_default(root := SiteDirectory(site_directory).root):
+        write_file_durably(root / POLICY_FILE_NAME, DEFAULT_POLICY.encode())
+
+
+def get_policy_path(site_directory: Path) -> Path:
+    return SiteDirectory(site_directory).root / POLICY_FILE_NAME
+
+
+def check_participation(site_directory: Path) -> None:
+    """Raise unless the site may fetch from the study. An invalid policy allows the default one."""
+    try:
+        PolicyFile(site_directory).check_study()
+    except ConfigurationError:
+        if SiteDirectory(site_directory).further_study_name:
+            raise
 
 
 def read_policy(site_directory: Path) -> SitePolicy:

@@ -16,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.model.record import Record
 from blockfed.protocol.statistics import MISSING_CELL, PRESENT_CELL, FeatureSummary
 from blockfed.site.privacy.policy import SitePolicy
@@ -88,10 +89,11 @@ class SummaryHistory(Record):
 
 def read_history(site_directory: Path) -> SummaryHistory:
     """Include the summaries of release 0.4.0, which may have run again since the last report."""
-    path = site_directory / HISTORY_FILE_NAME
+    root = SiteDirectory(site_directory).root
+    path = root / HISTORY_FILE_NAME
     history = read_record(path, SummaryHistory) if path.exists() else SummaryHistory()
     groups = dict(history.features)
-    if (path := site_directory / LEGACY_FILE_NAME).exists():
+    if (path := root / LEGACY_FILE_NAME).exists():
         for name, release in read_record(path, _LegacyHistory).features.items():
             group = groups.get(name, ())
             if all(x.convert_to_legacy() != release for x in group):
@@ -101,9 +103,10 @@ def read_history(site_directory: Path) -> SummaryHistory:
 
 def write_history(site_directory: Path, history: SummaryHistory) -> None:
     """Also store each name's last summary for release 0.4.0, to which the site may return."""
-    write_record(site_directory / HISTORY_FILE_NAME, history)  # first: it has the imported ones
+    root = SiteDirectory(site_directory).root
+    write_record(root / HISTORY_FILE_NAME, history)  # first: it has the imported ones
     features = {name: group[0].convert_to_legacy() for name, group in history.features.items()}
-    write_record(site_directory / LEGACY_FILE_NAME, _LegacyHistory(features=features))
+    write_record(root / LEGACY_FILE_NAME, _LegacyHistory(features=features))
 
 
 def release_summaries(

@@ -41,9 +41,9 @@ from blockfed.site.privacy.masked_update_ids import (
     replace_update_id,
 )
 from blockfed.site.privacy.policy import (
-    POLICY_FILE_NAME,
     PolicyError,
     WithdrawnUpdateError,
+    get_policy_path,
     read_policy,
 )
 from blockfed.site.privacy.residency import check_server_regions
@@ -263,7 +263,7 @@ class UpdateDelivery:
             raise ConfigurationError(
                 f"the federation has none of the allowed_regions {format_names(names)}; "
                 f"it has {format_names(regions.regions) or 'no regions'}. The update stays in the "
-                f"outbox until that or {self._directory / POLICY_FILE_NAME} changes"
+                f"outbox until that or {get_policy_path(self._directory)} changes"
             )
         # A resumed update's first request may only learn that it was accepted or committed.
         is_sending = plan or update.wait_cause or not update.is_resumed

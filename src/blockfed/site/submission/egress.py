@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from blockfed.client.fetch import Profile
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
@@ -146,6 +147,7 @@ class EgressGuard:
 
     def authorize_error(self, error_class: str) -> None:
         policy_file = PolicyFile(self._directory)
+        policy_file.check_study()
         if policy_file.policy.differential_privacy:
             raise PolicyError("an error report would bypass the noise of differential privacy")
         if not policy_file.policy.allows_telemetry("error_class"):
@@ -167,6 +169,7 @@ class EgressGuard:
     ) -> EvaluationRequest:
         """Return `request` if the policy still allows it. Call this before each attempt."""
         policy_file = policy_file or PolicyFile(self._directory)
+        policy_file.check_study()
         policy_file.check_metrics(request.metrics)
         policy_file.check_counts(request.example_counts)
         return request
@@ -212,7 +215,9 @@ class EgressGuard:
         if not (budget := policy_file.policy.differential_privacy):
             return None
         ledger, update_id = BudgetLedger(self._directory), declaration.update_id
-        recorded_epsilons = ledger.read_file().update_epsilons
+        recorded_epsilons = ledger.read_update_epsilons(
+            SiteDirectory(self._directory).further_study_name
+        )
         if update_id not in recorded_epsilons:
             policy_file.refuse_egress(
                 "the update is not from a PyTorch loop with a PrivateTrainer, or that job was "

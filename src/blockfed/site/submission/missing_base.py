@@ -8,6 +8,7 @@ import asyncio
 from pathlib import Path
 
 from blockfed.client.fetch import VersionUnavailableError
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import BlockfedError
 from blockfed.model.manifest import VersionId
 from blockfed.protocol.errors import UpdateRefusedError
@@ -55,5 +56,6 @@ def list_sent_blocks(site_directory: Path, base: VersionId) -> set[str]:
 
 def _list_declarations(site_directory: Path, base: VersionId) -> list[Declaration]:
     records = filter(None, (x.record or x.partial_record for x in read_log(site_directory)))
-    declarations = (record.declaration for record in records if record.kind == "update")
+    study = SiteDirectory(site_directory).further_study_name
+    declarations = (x.declaration for x in records if x.kind == "update" and x.study == study)
     return list({d.update_id: d for d in declarations if d and d.base == base}.values())
