@@ -7,6 +7,8 @@ import pytest
 
 from blockfed import BlockfedError, Client, report_statistics
 from blockfed.site.privacy.egress_log import read_log
+from blockfed.site.privacy.mask_setup import set_policy_value
+from blockfed.site.privacy.policy import write_default_policy
 from tests.control.harness import create_cluster, run_command, submit_increment
 from tests.support import run_blockfed
 
@@ -48,6 +50,8 @@ def test_forecast_agrees_with_the_next_round(cluster, min_examples, hold_reason)
 
     forecasts = cluster.operator.get_statistics(TIMEOUT).blocks
     for name, size in SITE_SIZES.items():
+        write_default_policy(cluster.sites[name])
+        set_policy_value(cluster.sites[name], "min_threshold_examples", 360)
         submit_increment(cluster.sites[name], {"trunk": size, "encoder.xray": size})
     blocks = cluster.operator.get_record(cluster.close_round(), TIMEOUT).ledger.blocks
 

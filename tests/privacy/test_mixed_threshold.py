@@ -5,6 +5,7 @@ import pytest
 
 from blockfed import Client
 from blockfed.model.config import FederationConfig, Settings
+from blockfed.site.privacy.mask_setup import set_policy_value
 from blockfed.testing import LocalCluster
 from tests.control.harness import run_command
 from tests.privacy.test_example_threshold import CONFIG, SHAPES
@@ -48,6 +49,8 @@ def test_head_of_a_new_federation_needs_8192_examples(tmp_path):
         assert train_head(cluster, sites, [4096, 4096, 5000])
 
         run_command(cluster, "config", "set", "min_examples.head=512")
+        for directory in sites:
+            set_policy_value(directory, "min_threshold_examples", 512)
         assert train_head(cluster, sites, [256] * 3)
 
 

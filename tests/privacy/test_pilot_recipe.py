@@ -1,6 +1,7 @@
 """The recipe of docs/data-quality.md for a consortium below the example threshold."""
 
 from blockfed import report_statistics
+from blockfed.site.privacy.mask_setup import set_policy_value
 from blockfed.torch import join_federation
 from tests.privacy.dp_support import EXAMPLE_COUNTS, create_model, create_trainer, require_privacy
 from tests.privacy.test_dp_cluster import CONFIG, create_cluster
@@ -23,6 +24,8 @@ def test_held_block_trains_with_noise_at_the_forecast_count(tmp_path):
 
         forecast = cluster.operator.get_statistics().blocks["encoder"]
         cluster.operator.change_settings({"min_examples.encoder": forecast.example_count})
+        for directory in directories:
+            set_policy_value(directory, "min_threshold_examples", forecast.example_count)
 
         assert forecast.example_count == 2 * EXAMPLE_COUNTS["xray"]
         assert run_round().step_norm > 0

@@ -8,6 +8,7 @@ from benchmarks.token_scores import count_recovered, score_inputs, score_rows
 from blockfed import Client
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
+from blockfed.site.privacy.mask_setup import set_policy_value
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_federation, write_initial_model
 from tests.control.harness import run_command
@@ -68,7 +69,9 @@ def enroll_sites(cluster, allowed_table):
     return directories
 
 
-def set_threshold(cluster, threshold):
+def set_threshold(cluster, sites, threshold):
+    for directory in sites:
+        set_policy_value(directory, "min_threshold_examples", threshold)
     change = SettingsChange(values={"rounds.min_table_examples": threshold})
     cluster.operator.call(CHANGE_SETTINGS, change, TIMEOUT_SECONDS)
 
@@ -96,8 +99,8 @@ def recover_tokens(cluster, model, sites, example_counts, common_token_count=COM
 
 def test_both_recoveries_succeed_without_the_defaults(model, tmp_path):
     with start_federation(model, tmp_path, trained_table="lexicon.weight") as cluster:
-        set_threshold(cluster, 0)
         sites = enroll_sites(cluster, allowed_table="lexicon.weight")
+        set_threshold(cluster, sites, 0)
 
         _, recovered_counts = recover_tokens(cluster, model, sites, [2, 2, 2])
 
@@ -158,8 +161,8 @@ def test_tied_table_is_bit_identical_while_its_reader_advances(model, tmp_path):
     model.hidden, model.head = nn.Linear(WIDTH, WIDTH), nn.Linear(WIDTH, VOCABULARY_SIZE, False)
     model.head.weight = model.lexicon.weight
     with start_federation(model, tmp_path, trained_table=None) as cluster:
-        set_threshold(cluster, 0)
         sites = enroll_sites(cluster, allowed_table=None)
+        set_threshold(cluster, sites, 0)
 
         steps, _ = recover_tokens(cluster, model, sites, [2, 2, 2])
 

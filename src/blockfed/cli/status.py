@@ -20,6 +20,7 @@ from blockfed.operator.operator import Operator
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.versioning import RELEASE
 
+LAST_RELEASE_WITHOUT_MINIMUMS = "0.4.1"
 HEALTH_INTERVAL_SECONDS = 0.25
 
 
@@ -96,6 +97,8 @@ def _print_status(status: ClusterStatus) -> None:
             for name, block in status.blocks.items()
         ),
     )
+    for line in _describe_minimums(status):
+        console.print(escape_text(line))
     console.print()
     if status.regions:
         _print_regions(status)
@@ -110,6 +113,21 @@ def _print_status(status: ClusterStatus) -> None:
         print_table(("release", "sites", ""), rows)
     for alert in status.alerts:
         console.print(f"ALERT: {escape_text(alert)}", style="red")
+
+
+def _describe_minimums(status: ClusterStatus) -> list[str]:
+    lines = [
+        f"{format_names(sites, 4)} train {name} only at a threshold of {minimum:,} examples."
+        for name, block in status.blocks.items()
+        for minimum, sites in sorted(block.stricter_sites.items())
+    ]
+    old_sites = status.sites_by_release.get(LAST_RELEASE_WITHOUT_MINIMUMS)
+    if old_sites:
+        lines.append(
+            f"{format_names(old_sites)} run {LAST_RELEASE_WITHOUT_MINIMUMS}, so a lowered example "
+            "threshold applies to them without their consent."
+        )
+    return lines
 
 
 def _print_regions(status: ClusterStatus) -> None:

@@ -31,6 +31,7 @@ from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import Schema
+from blockfed.model.thresholds import PublishedThresholds
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.manifest_delta import apply_manifest_delta
 from blockfed.protocol.rpc import Empty
@@ -69,6 +70,7 @@ class Profile:
     upload_encodings: tuple[str, ...] = ()  # likewise
     frozen_blocks: tuple[str, ...] = ()  # likewise
     is_masked: bool = False
+    thresholds: PublishedThresholds | None = None  # as of the last fetch
 
 
 async def fetch_profile(leader: LeaderClient) -> Profile:
@@ -88,6 +90,7 @@ async def fetch_profile(leader: LeaderClient) -> Profile:
         reply.upload_encodings,
         reply.frozen_blocks,
         reply.is_masked,
+        reply.thresholds,
     )
 
 
@@ -159,6 +162,7 @@ class VersionFetcher:
         self.feature_level = profile.feature_level
         self.upload_encodings = profile.upload_encodings  # as of the highest offered version
         self.frozen_blocks = profile.frozen_blocks  # likewise
+        self.thresholds = profile.thresholds  # likewise
         self._highest_offered_number = 0
         self._highest_offer: _Offer | None = None
         self.last_error: RequestError | None = None
@@ -305,6 +309,7 @@ class VersionFetcher:
         if version.number >= self._highest_offered_number:  # concurrent replies may be reordered
             self._highest_offered_number, self._highest_offer = version.number, offer
             self.upload_encodings, self.frozen_blocks = reply.upload_encodings, reply.frozen_blocks
+            self.thresholds = reply.thresholds
         return offer
 
     async def _poll_version(self, request: VersionRequest) -> VersionOffer:

@@ -119,4 +119,5 @@ def _enroll_sites(cluster: LocalCluster, sites: Sequence[Site]) -> dict[str, Pat
             weight_multiplier=multiplier,
             timeout=ROUND_TIMEOUT_SECONDS,
         )
+    cluster.accept_thresholds(directories.values())
     return directories

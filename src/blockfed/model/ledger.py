@@ -39,6 +39,7 @@ class AcceptedUpdate(Record):
     # By block, for a masked update: the signed weight, which the site has applied.
     applied_weights: Annotated[dict[str, float], OMIT_IF_EMPTY] = EMPTY_DICT
     script_digest: Annotated[str | None, OMIT_IF_EMPTY] = None  # as in `Declaration`
+    min_examples: Annotated[dict[str, int], OMIT_IF_EMPTY] = EMPTY_DICT  # as in `Declaration`
 
     def get_samples(self, block: str) -> dict[Quantity, float]:
         """Return each quantity of `block`, or 0 if the update has none."""

@@ -4,15 +4,18 @@ A layer's gradient is spanned by its inputs, so a step from few examples identif
 even if the token table is constant.
 """
 
-from typing import NamedTuple
+from collections.abc import Collection
+from typing import Annotated, NamedTuple
 
-from blockfed.model.config import Settings
+from blockfed.model.config import DEFAULT_MIN_MIXED_EXAMPLES, ModalityConfig, RoundConfig, Settings
+from blockfed.model.record import OMIT_IF_EMPTY, Record
 from blockfed.model.schema import Schema, TensorKind
 
 REMEDIES = (
     "A step from fewer examples can reveal their words. To train the block, add sites, train on "
     "more distinct examples in each round, or have the operator lower the threshold with "
-    "`blockfed config set min_examples.BLOCK=COUNT`, which is safe only if the sites use DP-SGD. "
+    "`blockfed config set min_examples.BLOCK=COUNT`, which is safe only if the sites use DP-SGD "
+    "and needs their min_threshold_examples. "
     "In join_continuously, a step's examples count only with "
     "finish_step(example_count=batch_size); see docs/privacy.md"
 )
@@ -24,6 +27,13 @@ TokenSource = frozenset[str]
 class Threshold(NamedTuple):
     min_examples: int
     sources: set[TokenSource]  # the examples of each are counted separately
+
+
+class PublishedThresholds(Record):
+    """What a site receives with each version."""
+
+    min_examples: Annotated[dict[str, int], OMIT_IF_EMPTY] = {}  # by block that has a threshold
+    token_modalities: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # beyond the schema's tables
 
 
 def find_token_sources(schema: Schema, settings: Settings) -> set[TokenSource]:
@@ -55,3 +65,28 @@ def compute_thresholds(schema: Schema, settings: Settings) -> dict[str, Threshol
         if min_examples and not block.private and block.name in trainable_blocks:
             thresholds[block.name] = Threshold(min_examples, sources or {frozenset()})
     return thresholds
+
+
+def publish_thresholds(schema: Schema, settings: Settings) -> PublishedThresholds:
+    thresholds = compute_thresholds(schema, settings)
+    return PublishedThresholds(
+        min_examples={name: threshold.min_examples for name, threshold in thresholds.items()},
+        token_modalities=list_token_modalities(settings),
+    )
+
+
+def list_token_modalities(settings: Settings) -> tuple[str, ...]:
+    return tuple(name for name, config in settings.modalities.items() if config.has_tokens)
+
+
+def build_default_settings(token_modalities: Collection[str]) -> Settings:
+    """Return the settings without anything by which an operator lowers or removes a threshold."""
+    return Settings(
+        rounds=RoundConfig(min_mixed_examples=DEFAULT_MIN_MIXED_EXAMPLES),
+        modalities=dict.fromkeys(token_modalities, ModalityConfig(has_tokens=True)),
+    )
+
+
+def compute_default_thresholds(schema: Schema, token_modalities: Collection[str]) -> dict[str, int]:
+    thresholds = compute_thresholds(schema, build_default_settings(token_modalities))
+    return {name: threshold.min_examples for name, threshold in thresholds.items()}

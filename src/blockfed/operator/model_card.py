@@ -65,6 +65,9 @@ class BlockSummary:
     example_count: int
     contributors: list[Contributor]  # empty if the card omits site names
     round_count: int = 0  # in which it advanced
+    min_examples: int = 0  # its current example threshold
+    # The lowest threshold that its contributors' own minimums enforced in any of those rounds.
+    site_min_examples: int = 0
 
 
 @dataclass(frozen=True)
@@ -150,6 +153,16 @@ class ModelCard:
             counts = ", ".join(f"{n} of {name}" for name, n in self.excluded_report_counts.items())
             text = f"The operator has excluded reports: {_escape_text(counts)}."
             parts.insert(parts.index("## Lineage"), text)
+        if rows := [
+            (name, b.min_examples, b.site_min_examples)
+            for name, b in self.blocks.items()
+            if b.min_examples or b.site_min_examples
+        ]:
+            parts += [
+                "## Example thresholds",
+                "The sites' own minimums enforced the last column in every round of the lineage.",
+                _render_table(("Block", "Current threshold", "Sites' minimum"), rows),
+            ]
         if self.untrained_blocks:
             names = _escape_text(", ".join(self.untrained_blocks))
             parts.insert(
@@ -162,9 +175,9 @@ class ModelCard:
             )
         for name, block in self.blocks.items():
             if block.contributors:
-                rows = map(astuple, block.contributors)
+                cells = map(astuple, block.contributors)
                 parts.append(f"### Contributors to {_escape_text(name)}")
-                parts.append(_render_table(("Site", "Updates", "Examples"), rows))
+                parts.append(_render_table(("Site", "Updates", "Examples"), cells))
         return "\n\n".join(parts) + "\n"
 
     def _render_rollout(self) -> list[str]:
@@ -197,6 +210,7 @@ def build_model_card(
     update_counts: dict[str, Counter[str]] = defaultdict(Counter)  # by block, then by site
     example_counts: dict[str, Counter[str]] = defaultdict(Counter)
     round_counts: Counter[str] = Counter()  # manifests below feature level 4 have none
+    site_minimums: dict[str, int] = {}  # by block
     value_ranges: list[HyperparameterRange] = []
     script_counts: dict[str | None, Counter[str]] = defaultdict(Counter)  # by digest, then by site
     for record, blocks in walk_lineage(find_record, newest):
@@ -215,12 +229,14 @@ def build_model_card(
             value_ranges[-1] = replace(value_ranges[-1], first_version=current)
         elif values:
             value_ranges.append(HyperparameterRange(current, current, values))
-        script_digests = {}  # by site
+        script_digests, minimums = {}, Counter[str]()  # by site, and by block
         for block, update in list_counted_updates(record.ledger):
             if block in blocks:
                 script_digests[update.site] = update.script_digest
+                minimums[block] = max(minimums[block], update.min_examples.get(block, 0))
                 update_counts[block][update.site] += 1
                 example_counts[block][update.site] += update.example_counts[block]
+        site_minimums |= {k: min(n, site_minimums.get(k, n)) for k, n in minimums.items()}
         round_counts.update(
             name for name, h in record.ledger.blocks.items() if name in blocks and not h.hold_reason
         )
@@ -238,6 +254,8 @@ def build_model_card(
             *totals,
             contributors,
             max(round_counts[name], entry.round_count),
+            status.blocks[name].min_examples if name in status.blocks else 0,
+            site_minimums.get(name, 0),
         )
 
     site_code = fetch_site_code(operator, timeout)

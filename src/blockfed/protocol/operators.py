@@ -22,6 +22,8 @@ class BlockStatus(Record):
     last_round: BlockHealth
     min_examples: int = 0  # 0: the block has no threshold
     example_count: int = 0  # in the open round, without the largest contributor's
+    # By minimum that exceeds `min_examples`: the sites that declared it, in this or the last round.
+    stricter_sites: Annotated[dict[int, tuple[str, ...]], OMIT_IF_EMPTY] = {}
 
 
 class WorkerStatus(Record):

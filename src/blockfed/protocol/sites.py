@@ -57,6 +57,7 @@ from blockfed.model.record import (
     is_unknown_code,
 )
 from blockfed.model.schema import SchemaExtension
+from blockfed.model.thresholds import PublishedThresholds
 from blockfed.protocol.errors import RefusalReason
 from blockfed.protocol.masks import ChunkSet, Envelope, PublicKey
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME, RegionChoice
@@ -117,6 +118,12 @@ class Declaration(Record):
     ] = ""
     # The SHA-256 of the site's training script, by the site's own claim.
     script_digest: Annotated[Digest | None, OMIT_IF_EMPTY] = None
+    # By trained block, also an omitted one: the lowest example threshold that the site accepts.
+    min_examples: Annotated[
+        dict[Label, Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]],
+        Field(max_length=MAX_BLOCK_COUNT),
+        OMIT_IF_EMPTY,
+    ] = EMPTY_DICT  # with `Feature.THRESHOLD_CONSENT`
     # Only a masked update has these four. The L2 norms are unweighted, by block.
     envelope: Annotated[Envelope | None, OMIT_IF_EMPTY] = None
     norms: Annotated[Norms, OMIT_IF_EMPTY] = EMPTY_DICT
@@ -294,6 +301,7 @@ class VersionOffer(RoutingReply):
     feature_level: int = MIN_PROTOCOL_VERSION  # as in `SiteProfile`
     upload_encodings: tuple[str, ...] = ()  # likewise
     frozen_blocks: tuple[str, ...] = ()
+    thresholds: Annotated[PublishedThresholds | None, OMIT_IF_NONE] = None
 
 
 class UpdateStatus(RoutingReply):
@@ -339,6 +347,7 @@ class SiteProfile(Record):
     )
     upload_encodings: tuple[str, ...] = ()  # the most exact first; if empty, the schema's
     frozen_blocks: tuple[str, ...] = ()
+    thresholds: Annotated[PublishedThresholds | None, OMIT_IF_NONE] = None  # None from 0.4.1
     is_masked: Annotated[bool, OMIT_IF_EMPTY] = False  # whether secure aggregation is enabled
     region_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # as in `VersionOffer`
 

@@ -27,6 +27,7 @@ class Feature(Enum):
     URGENT_UPDATES = 6, "an update that waits for no burst"
     CLOSING_BATCH = 6, "a batch without a backup"
     EARLY_SUMS = 6, "summing uploads before their batch"
+    THRESHOLD_CONSENT = (6, "a site's minimum example threshold")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

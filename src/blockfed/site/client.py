@@ -198,8 +198,12 @@ class Client(SiteReader):
         return self.run_coroutine(self._site.get_profile(), timeout).modalities
 
     def get_frozen_blocks(self, timeout: float | None = None) -> frozenset[str]:
-        """Return the blocks that were frozen at the last fetch. Updates omit them."""
-        return frozenset(self.run_coroutine(self._site.get_profile(), timeout).frozen_blocks)
+        """Return the blocks that updates omit, as of the last fetch.
+
+        They are frozen, or their example threshold is below this site's minimum.
+        """
+        profile = self.run_coroutine(self._site.get_profile(), timeout)
+        return self._site.omission_log.list_omitted_blocks(profile).union(profile.frozen_blocks)
 
     def fetch_version(
         self,

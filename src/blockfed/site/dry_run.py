@@ -18,6 +18,7 @@ from blockfed.site.pinned_profile import read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.masking import check_masking_mode
 from blockfed.site.privacy.policy import read_policy
+from blockfed.site.privacy.threshold_consent import OmissionLog
 from blockfed.site.submission.egress import EgressGuard, compute_payload_digest
 from blockfed.site.submission.outbox import Outbox
 from blockfed.site.submission.update_builder import UpdateBuilder
@@ -92,7 +93,10 @@ class DryRun:
         self._profile = profile
         self._ledger: BudgetLedger | None = None
         self.schema, self.modalities = profile.layout.schema, profile.modalities
-        self.frozen_blocks = profile.frozen_blocks  # as of the last fetch
+        omitted_blocks = OmissionLog(self.directory).list_omitted_blocks(profile)
+        self.frozen_blocks = tuple(
+            sorted(omitted_blocks.union(profile.frozen_blocks))
+        )  # as of the last fetch
 
     def attach_ledger(self, ledger: BudgetLedger) -> None:
         """For `torch.preview_update`, which verifies that `ledger` covers its update."""

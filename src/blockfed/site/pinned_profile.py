@@ -17,6 +17,7 @@ from blockfed.model.schema import Schema, SchemaExtension, format_names
 from blockfed.model.schema_changes import find_changed_blocks
 from blockfed.site.highest_version import read_highest_version
 from blockfed.site.privacy.policy import PolicyError
+from blockfed.site.privacy.threshold_consent import record_thresholds
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import has_record, read_record, write_record
 from blockfed.transport.leader import LeaderClient
@@ -78,6 +79,8 @@ def pin_profile(site_directory: Path, profile: Profile, version_number: int | No
         pinned_schema=layout.initial_schema, extensions=layout.extensions, **fields
     )
     paths = site_directory / COPY_FILE_NAME, path  # in the order of their writes
+    if version_number is not None:  # before the first of `paths` exists
+        record_thresholds(site_directory, profile, is_upgrade=any(x.exists() for x in paths))
     if all(x.exists() for x in paths) and has_record(path, received):
         return
     with hold_file_lock(path.with_suffix(".lock")):

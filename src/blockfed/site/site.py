@@ -42,6 +42,7 @@ from blockfed.site.privacy.policy import (
     read_policy,
     write_default_policy,
 )
+from blockfed.site.privacy.threshold_consent import OmissionLog
 from blockfed.site.rounds import PauseLog
 from blockfed.site.submission.cancellation import UpdateCancelledError, run_until_cancelled
 from blockfed.site.submission.delivery import PendingUpdate, UpdateDelivery
@@ -77,6 +78,7 @@ class Site:
         self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
         self._egress = EgressGuard(directory)
+        self.omission_log = OmissionLog(directory)
         with contextlib.suppress(OSError):  # the default also applies without the file
             write_default_policy(directory)
         with contextlib.suppress(ConfigurationError):  # it is raised before anything is sent
@@ -175,6 +177,7 @@ class Site:
                 feature_level=fetcher.feature_level,
                 upload_encodings=fetcher.upload_encodings,
                 frozen_blocks=fetcher.frozen_blocks,
+                thresholds=fetcher.thresholds,
             )
             if fetcher.modalities != profile.modalities:  # an operator has changed them
                 self._profile = profile = replace(profile, modalities=fetcher.modalities)
@@ -426,6 +429,7 @@ class Site:
         if not record_version(self._directory, version, self._leader.attestation):
             return False
         pin_profile(self._directory, profile, version.number)
+        self.omission_log.list_omitted_blocks(profile)
         return True
 
     async def _prepare_privacy(self, profile: Profile) -> MaskingParameters | None:

@@ -3,13 +3,14 @@
 import itertools
 import os
 import time
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Self
 
 from blockfed.errors import BlockfedError
 from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
+from blockfed.model.thresholds import publish_thresholds
 from blockfed.operator.masks import MaskAdministrator
 from blockfed.protocol.rpc import Address
 from blockfed.server.cluster.initialize import (
@@ -19,9 +20,11 @@ from blockfed.server.cluster.initialize import (
 from blockfed.server.cluster.process import NodeProcess
 from blockfed.server.cluster.worker_node import resolve_staging_budgets
 from blockfed.server.deployment import nodes
+from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.binary import find_etcd_binary
 from blockfed.server.metadata.peers import MemberSpec
 from blockfed.site.privacy.policy import write_default_policy
+from blockfed.site.privacy.threshold_consent import inherit_thresholds
 from blockfed.storage.model_inputs import read_config
 from blockfed.storage.records import read_record, write_record
 from blockfed.testing.ports import HOST, PortReservations
@@ -151,7 +154,8 @@ class LocalCluster:
     ) -> Path:
         """Enroll a site, and return the directory for its `Client`.
 
-        With secure aggregation, the mask service also registers it, with `weight_limit`.
+        The site accepts the example thresholds of the initial configuration. With secure
+        aggregation, the mask service also registers it, with `weight_limit`.
         """
         directory = self.operator.enroll_sites(
             {name: modalities},
@@ -161,7 +165,16 @@ class LocalCluster:
             weight_limits=None if weight_limit is None else {name: weight_limit},
         )[name]
         write_default_policy(directory)
+        self.accept_thresholds([directory])
         return directory
+
+    def accept_thresholds(self, site_directories: Iterable[Path]) -> None:
+        """Let sites from `Operator.enroll_sites` accept the initial example thresholds."""
+        federation = read_record(self.federation_directory / nodes.FEDERATION_FILE_NAME, Federation)
+        schema = federation.layout.schema
+        thresholds = publish_thresholds(schema, federation.initial_settings)
+        for directory in site_directories:
+            inherit_thresholds(directory, schema, thresholds)
 
     def close_round(self, timeout: float | None = 60) -> int:
         """Close the open round now, and return its version's number once it is committed."""

@@ -10,7 +10,7 @@ from functools import partial
 from pathlib import Path
 
 from blockfed.client.connection import open_network
-from blockfed.client.fetch import fetch_profile
+from blockfed.client.fetch import Profile, fetch_profile
 from blockfed.client.site_directory import SiteDirectory
 from blockfed.client.study_leader import locate_replicas, select_study_leader
 from blockfed.concurrency import get_monotonic_time, run_all
@@ -31,9 +31,11 @@ from blockfed.site.diagnostics.tls_diagnostics import (
     check_validity,
     fetch_certificate,
 )
+from blockfed.site.pinned_profile import read_pinned_profile
 from blockfed.site.privacy.masking import UpdateMask, fetch_masking_parameters
-from blockfed.site.privacy.policy import PolicyError, PolicyFile, read_policy
+from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError, PolicyFile, read_policy
 from blockfed.site.privacy.residency import check_server_regions
+from blockfed.site.privacy.threshold_consent import REMEDY, preview_consent
 from blockfed.transport.connections.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.regions import RegionSelector
@@ -235,6 +237,7 @@ class Diagnosis:
             async with asyncio.timeout(4 * REQUEST_TIMEOUT_SECONDS):  # a schema can be large
                 profile = await fetch_profile(leader)
                 parameters = await fetch_masking_parameters(self._directory, leader, profile)
+            self._check_thresholds(profile)
             if parameters:
                 UpdateMask(
                     self._directory, parameters, parameters.latest_number, profile.schema_digest
@@ -248,6 +251,16 @@ class Diagnosis:
         layout, wide_chunks = profile.layout, parameters.wide_chunks if parameters else ""
         chunks = layout.get_trainable_chunks(layout.get_permitted_blocks(profile.modalities))
         return sum(chunk.size for chunk in chunks if contains_chunk(wide_chunks, chunk.index))
+
+    def _check_thresholds(self, profile: Profile) -> None:
+        is_upgrade = read_pinned_profile(self._directory) is not None
+        consent = preview_consent(self._directory, profile, is_upgrade=is_upgrade)
+        blocks = frozenset(profile.layout.get_permitted_blocks(profile.modalities))
+        if names := blocks & consent.omitted_blocks:
+            cause = consent.describe_blocks(names)
+            self._add_finding("thresholds", f"updates omit {cause}. {REMEDY} in {POLICY_FILE_NAME}")
+        if names := blocks.intersection({*consent.minimums, *consent.thresholds}) - names:
+            self._add_finding("thresholds", consent.describe_blocks(names))
 
     async def _check_regions(self, selector: RegionSelector) -> None:
         """Follows `_check_masking`, whose request for the profile tells `selector` the regions."""

@@ -7,10 +7,10 @@ import os
 import tomllib
 from collections.abc import Collection, Mapping
 from pathlib import Path
-from typing import Annotated, Any, Literal, NoReturn
+from typing import Annotated, Any, Literal, NoReturn, Self
 
 import numpy as np
-from pydantic import Field, StrictBool, ValidationError
+from pydantic import Field, StrictBool, ValidationError, model_validator
 
 from blockfed.aggregation.weights import compute_weight_factor
 from blockfed.client.site_directory import SiteDirectory
@@ -20,6 +20,7 @@ from blockfed.model.dtypes import get_dtype, is_bfloat16
 from blockfed.model.layout import Layout
 from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import (
+    Count,
     Digest,
     PositiveCount,
     PositiveNumber,
@@ -30,7 +31,7 @@ from blockfed.model.schema import TensorKind, format_names
 from blockfed.protocol.code.records import SignerKey
 from blockfed.protocol.masks import Envelope
 from blockfed.protocol.regions import RegionNames
-from blockfed.protocol.sites import Declaration
+from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Declaration
 from blockfed.protocol.study import StudyName
 from blockfed.site.privacy.budget_accountant import PrivacyBudget
 from blockfed.site.updates.rounding import round_base
@@ -42,6 +43,7 @@ MARKER_FILE_NAME = "policy.required"
 # The staleness whose discount every policy allows for a masked update: the default max_staleness.
 ALLOWED_STALENESS = 12
 
+ExampleCount = Annotated[Count, Field(le=MAX_EXAMPLE_COUNT)]
 TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget", "script_digest", "error_class"]
 
 # docs/privacy-officer.md repeats this text verbatim.
@@ -80,6 +82,11 @@ DEFAULT_POLICY = """\
 
 # No block or metric is sent that was computed from fewer examples. The default is 1.
 # min_example_count = 20
+
+# The lowest example threshold at which this site trains a block that its text or codes reach. A
+# lower one reveals more of their words. The default is 16,384, or 8,192 if the block also reads
+# other inputs. To accept it in one study alone, write { pilot = 2000 }.
+# min_threshold_examples = 2000
 
 # Example counts are rounded down to a multiple of this before they are sent. The default is 1.
 # round_counts_to = 10
@@ -141,6 +148,8 @@ class SitePolicy(Record):
     allowed_telemetry: tuple[TelemetryName, ...] | None = None  # likewise
     min_example_count: PositiveCount = 1
     min_cell_count: PositiveCount = 11
+    # For all studies, or by study. None: see `threshold_consent.read_consent`.
+    min_threshold_examples: ExampleCount | dict[StudyName, ExampleCount] | None = None
     round_counts_to: PositiveCount = 1
     allowed_lookup_tables: tuple[str, ...] = ()
     # Conceals from the network how many values changed. It is off because frozen tensors are then
@@ -155,6 +164,17 @@ class SitePolicy(Record):
     weight_limit: PositiveNumber | None = None  # the limit that the servers relay is not signed
     trusted_code_signers: tuple[SignerKey, ...] = ()
     differential_privacy: PrivacyBudget | None = None
+
+    @model_validator(mode="after")
+    def validate_study_names(self) -> Self:
+        limits = self.min_threshold_examples
+        if isinstance(limits, dict) and (names := _find_forbidden(limits, self.allowed_studies)):
+            raise ValueError(f"min_threshold_examples names {names}, which allowed_studies lacks")
+        return self
+
+    def get_min_threshold_examples(self, study_name: str) -> int | None:
+        limits = self.min_threshold_examples
+        return limits.get(study_name) if isinstance(limits, dict) else limits
 
     def allows_telemetry(self, name: TelemetryName) -> bool:
         return self.allowed_telemetry is None or name in self.allowed_telemetry

@@ -29,6 +29,7 @@ from blockfed.site.privacy.egress_log import (
     find_records,
 )
 from blockfed.site.privacy.policy import PolicyError, PolicyFile
+from blockfed.site.privacy.threshold_consent import REMEDY, read_consent
 from blockfed.site.submission.outbox import OutboxEntry, OutboxRecord
 from blockfed.site.updates.counts import select_trained_counts
 
@@ -65,6 +66,7 @@ class EgressGuard:
         if policy_file.policy.min_example_count > 1:
             self._check_trained_counts(policy_file, record.declaration)
         policy_file.check_lookup_tables(record.changed_tables)
+        self._check_thresholds(policy_file, record.declaration)
         if not is_charged:
             self._check_epsilon(policy_file, record.declaration, is_resend)
         return policy_file
@@ -200,6 +202,16 @@ class EgressGuard:
         if (allowed_names := policy_file.policy.allowed_telemetry) is not None:
             figures = {name: value for name, value in figures.items() if name in allowed_names}
         return Telemetry(**figures) if figures else None
+
+    def _check_thresholds(self, policy_file: PolicyFile, declaration: Declaration) -> None:
+        """The leader enforces a declared minimum, whatever the threshold has become since."""
+        consent, declared = (
+            read_consent(self._directory, policy_file.policy),
+            declaration.min_examples,
+        )
+        names = consent.omitted_blocks.intersection(declaration.example_counts)
+        if names := frozenset(x for x in names if declared.get(x, 0) < consent.minimums[x]):
+            policy_file.refuse_egress(f"the update has {consent.describe_blocks(names)}", REMEDY)
 
     def _check_trained_counts(self, policy_file: PolicyFile, declaration: Declaration) -> None:
         if profile := self._pinned_profile or read_pinned_profile(self._directory):

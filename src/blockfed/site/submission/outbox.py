@@ -192,6 +192,7 @@ class Outbox:
         changed_tables: tuple[str, ...] = (),
         script_digest: str | None = None,
         min_example_count: int = 1,
+        min_examples: Mapping[str, int] | None = None,
     ) -> tuple[OutboxEntry, Path]:
         """Encode an update into a draft, which is deleted with the entry unless stored.
 
@@ -248,6 +249,7 @@ class Outbox:
             ),
             encoding=encoder.encoding,
             script_digest=script_digest,
+            min_examples=dict(min_examples or {}),
         )
         if trained_counts is not None:
             declaration = declaration.replace(

@@ -2,6 +2,7 @@
 
 import json
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -13,8 +14,10 @@ from blockfed.errors import BlockfedError
 from blockfed.model.codec import Encoding
 from blockfed.model.record import compute_digest, describe_validation_error
 from blockfed.protocol.sites import MaskingParameters, Metrics
+from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.site.privacy.masking import MaskingEncoder, UpdateMask
-from blockfed.site.privacy.policy import PolicyFile, find_changed_tables
+from blockfed.site.privacy.policy import PolicyFile, TooFewExamplesError, find_changed_tables
+from blockfed.site.privacy.threshold_consent import REMEDY, read_consent
 from blockfed.site.privacy.wide_chunks import NarrowChunkError, widen_chunks
 from blockfed.site.submission.outbox import Outbox, OutboxEntry
 from blockfed.site.updates.counts import (
@@ -49,9 +52,10 @@ class UpdateBuilder:
         trained_counts: Mapping[str, int] | None,
         script_digest: str | None,
     ) -> None:
-        self._directory, self._profile, self._tensors = site_directory, profile, tensors
+        self._directory, self._tensors = site_directory, tensors
         self._buffer_only_blocks, self._lookup_tables = buffer_only_blocks, lookup_tables
         self._policy_file = PolicyFile(site_directory)
+        self._profile = profile = self._apply_minimums(profile, example_counts)
         schema = profile.layout.schema
         if not trained_counts and example_counts.keys() & profile.frozen_blocks:
             # The declaration omits a frozen block's count, which may be that of the reports.
@@ -108,6 +112,7 @@ class UpdateBuilder:
                 changed_tables,
                 self._script_digest,
                 self._policy_file.policy.min_example_count,
+                self._min_examples,
             )
 
         if masking is None:
@@ -120,6 +125,20 @@ class UpdateBuilder:
                 return write_draft(MaskingEncoder(mask, *arguments))
             except NarrowChunkError as error:
                 masking = masking.replace(wide_chunks=error.wide_chunks)
+
+    def _apply_minimums(self, profile: Profile, example_counts: Mapping[str, int]) -> Profile:
+        """Return `profile`, in which the blocks with too low an example threshold are frozen."""
+        consent = read_consent(self._directory, self._policy_file.policy)
+        blocks = {name for name, count in example_counts.items() if count}
+        omitted_blocks = consent.omitted_blocks & blocks
+        if omitted_blocks and blocks <= omitted_blocks.union(profile.frozen_blocks):
+            cause = f"the update has only {consent.describe_blocks(omitted_blocks)}"
+            self._policy_file.refuse_egress(cause, REMEDY, TooFewExamplesError)
+        is_enforced = supports_feature(profile.feature_level, Feature.THRESHOLD_CONSENT)
+        self._min_examples = {
+            k: n for k, n in consent.minimums.items() if is_enforced and k in blocks
+        }
+        return replace(profile, frozen_blocks=(*profile.frozen_blocks, *omitted_blocks))
 
 
 def validate_metrics(metrics: Mapping[str, float]) -> dict[str, float]:

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
 from blockfed.concurrency import get_monotonic_time
@@ -183,6 +183,11 @@ def describe_blocks(context: LeaderContext) -> dict[str, BlockStatus]:
         for update in open_round.updates.values()
         for name in update.example_counts.keys() - update.buffer_only_blocks
     )
+    stricter_sites: dict[str, dict[int, tuple[str, ...]]] = defaultdict(dict)
+    for site, update in (open_round.parent.ledger.updates_by_site | open_round.updates).items():
+        for name, minimum in update.min_examples.items():
+            if name not in thresholds or minimum > thresholds[name].min_examples:
+                stricter_sites[name][minimum] = (*stricter_sites[name].get(minimum, ()), site)
     return {
         name: BlockStatus(
             revision=open_round.parent.manifest.blocks[name].revision,
@@ -191,6 +196,7 @@ def describe_blocks(context: LeaderContext) -> dict[str, BlockStatus]:
             last_round=last_health.get(name, BlockHealth()),
             min_examples=thresholds[name].min_examples if name in thresholds else 0,
             example_count=cohorts[name].example_count if name in cohorts else 0,
+            stricter_sites=stricter_sites[name],
         )
         for name, block in context.layout.blocks.items()
     }
@@ -321,11 +327,13 @@ def _list_block_alerts(context: LeaderContext, blocks: dict[str, BlockStatus]) -
         health = block.last_round
         is_fault = health.hold_reason in FAULT_HOLD_REASONS
         if health.hold_reason is HoldReason.TOO_FEW_EXAMPLES and (cohort := cohorts.get(name)):
+            is_raised = cohort.min_examples > block.min_examples
+            key = "a site's min_threshold_examples" if is_raised else f"min_examples.{name}"
             alerts.append(
                 f"block {name} was held in the last round: {health.hold_reason}. Without the "
                 f"largest, the {cohort.site_count} sites that changed {cohort.tensor or 'it'} had "
                 f"{cohort.example_count:,} {' '.join([*cohort.modalities, 'examples'])}, and "
-                f"min_examples.{name} is {block.min_examples:,}. {REMEDIES}"
+                f"{key} is {cohort.min_examples:,}. {REMEDIES}"
             )
         elif health.hold_reason is HoldReason.OUTLIER:
             alerts.append(

@@ -36,6 +36,7 @@ async def get_profile(context: LeaderContext, peer: Peer, _: Empty) -> SiteProfi
         feature_level=context.state_store.state.feature_level,
         upload_encodings=context.state_store.encodings.upload,
         frozen_blocks=context.state_store.state.settings.frozen_blocks,
+        thresholds=context.state_store.get_thresholds(),
         is_masked=context.federation.secure_aggregation is not None,
         region_names=_list_region_names(context),
     )
@@ -86,6 +87,7 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
         poll_seconds=poll_seconds,
         upload_encodings=state_store.encodings.upload,
         frozen_blocks=state_store.state.settings.frozen_blocks,
+        thresholds=state_store.get_thresholds(),
     )
 
 

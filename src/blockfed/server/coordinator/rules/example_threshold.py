@@ -9,7 +9,12 @@ import numpy as np
 from blockfed.model.config import Settings, list_modalities
 from blockfed.model.ledger import AcceptedUpdate
 from blockfed.model.schema import Schema, TensorKind
-from blockfed.model.thresholds import compute_thresholds
+from blockfed.model.thresholds import (
+    Threshold,
+    build_default_settings,
+    compute_thresholds,
+    list_token_modalities,
+)
 from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.sites import WHOLE_MODEL
 
@@ -30,7 +35,8 @@ def find_smallest_cohorts(
     schema: Schema, settings: Settings, updates: Iterable[AcceptedUpdate], sites: Sites
 ) -> dict[str, Cohort]:
     """Return one for each block with a threshold, unless no tokens went into its step."""
-    if not (thresholds := compute_thresholds(schema, settings)):
+    updates = list(updates)
+    if not (thresholds := _compute_enforced_thresholds(schema, settings, updates)):
         return {}
     contributors = [(update, _complete_counts(schema, update, sites)) for update in updates]
     # By contributor and tensor. The last row is that of a contribution of buffers only.
@@ -76,6 +82,33 @@ def find_smallest_cohorts(
                 if 0 < site_count < len(counts)
             )
     return {name: min(candidates) for name, candidates in cohorts.items()}
+
+
+def find_site_minimums(updates: Iterable[AcceptedUpdate]) -> dict[str, int]:
+    """Return the highest minimum among each block's contributors, if one has declared any."""
+    minimums: dict[str, int] = {}
+    for update in updates:
+        for name, minimum in update.min_examples.items():
+            if name in update.example_counts:
+                minimums[name] = max(minimum, minimums.get(name, 0))
+    return minimums
+
+
+def _compute_enforced_thresholds(
+    schema: Schema, settings: Settings, updates: Iterable[AcceptedUpdate]
+) -> dict[str, Threshold]:
+    """No setting lowers a contributor's minimum, or removes a token table from its count."""
+    thresholds = compute_thresholds(schema, settings)
+    if minimums := find_site_minimums(updates):
+        default_settings = build_default_settings(list_token_modalities(settings))
+        defaults = compute_thresholds(schema, default_settings)
+        for name, minimum in minimums.items():
+            current = thresholds.get(name, Threshold(0, set()))
+            sources = defaults[name].sources if name in defaults else current.sources
+            thresholds[name] = Threshold(
+                max(minimum, current.min_examples), sources or {frozenset()}
+            )
+    return thresholds
 
 
 def _complete_counts(schema: Schema, update: AcceptedUpdate, sites: Sites) -> dict[str, int]:

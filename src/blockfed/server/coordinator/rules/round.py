@@ -253,6 +253,11 @@ class OpenRound:
             encoding=declaration.encoding or self.layout.schema.encodings.upload,
             applied_weights={section.block: section.weight for section in sections},
             script_digest=declaration.script_digest,
+            min_examples={
+                name: count
+                for name, count in declaration.min_examples.items()
+                if name in self.layout.blocks
+            },
         )
 
     def compute_total_weights(

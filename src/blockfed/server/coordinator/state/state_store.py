@@ -24,6 +24,7 @@ from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Action, Ledger
 from blockfed.model.record import Record
+from blockfed.model.thresholds import PublishedThresholds, publish_thresholds
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.budget import Charges
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
@@ -151,6 +152,7 @@ class StateStore:
         self.observations = ObservationTable({})
         self.agreements = AgreementTable()
         self.code_archives = CodeArchives(store, leadership, lambda: self.state)
+        self._thresholds: tuple[object, object, PublishedThresholds] | None = None
         self._store = store
         self._leadership = leadership
         self._secure_aggregation = secure_aggregation
@@ -225,6 +227,14 @@ class StateStore:
     @property
     def encodings(self) -> EncodingSettings:
         return self.state.settings.get_encodings(self.round.layout.schema.encodings)
+
+    def get_thresholds(self) -> PublishedThresholds:
+        """The result is cached, because each offer of a version has it."""
+        layout, settings, cached = self.round.layout, self.state.settings, self._thresholds
+        if cached is None or cached[0] is not layout or cached[1] is not settings:
+            cached = layout, settings, publish_thresholds(layout.schema, settings)
+            self._thresholds = cached
+        return cached[2]
 
     def list_placed_workers(self) -> list[WorkerInfo]:
         return [worker for placement in self.placements.values() for worker in placement.workers]
