@@ -48,16 +48,19 @@ def test_replica_receives_the_chunk_only_if_the_step_cannot_rebuild_it(tmp_path,
         step = other_entry.chunks[0].steps[0].replace(base_digest=step.base_digest)
         entry = entry.replace(chunks=(entry.chunks[0].replace(steps=(step,)),))
         record = model.add_version(model.records[0].manifest.blocks | {"common": entry})
+        with pytest.raises(RequestError, match="the step of chunk 0 does not rebuild its digest"):
+            storage.store_candidate(record)
+        assert digest not in storage.chunks.list_digests()
+        return
 
     storage.store_candidate(record)
 
     assert storage.chunks.read_chunk(digest) == model.contents[digest]
     assert step.digest in storage.requested_digests or fault == "no base"
     assert (digest in storage.requested_digests) == bool(fault)
-    if fault != "wrong step":
-        is_linked = not fault
-        is_kept = encoding == "int8" and fault not in ("no step", "corrupt step")
-        assert (step.digest in storage.chunks.list_digests()) == (is_linked or is_kept)
+    is_linked = not fault
+    is_kept = encoding == "int8" and fault not in ("no step", "corrupt step")
+    assert (step.digest in storage.chunks.list_digests()) == (is_linked or is_kept)
 
 
 @pytest.mark.parametrize("unreadable_numbers", [[1], [2], [0, 1, 2]], ids=str)

@@ -24,6 +24,9 @@ class VoteRequest(Record):
     is_early: Annotated[bool, OMIT_IF_EMPTY] = False  # the vote is discarded, so nothing is reread
     # By region: the workers that have acknowledged `Distribute`.
     region_routings: Annotated[dict[str, Routing], OMIT_IF_EMPTY] = {}
+    # With `Feature.VERIFIED_STEPS`: the chunks whose digest a second worker rebuilds from their
+    # last step. The coordinator counts the vote only if that has succeeded for all of them.
+    verified_indexes: Annotated[tuple[int, ...], OMIT_IF_EMPTY] = ()
 
     def encode(self) -> bytes:
         """Every replica and every poll get the same message, which may take a second to encode."""

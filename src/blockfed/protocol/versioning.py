@@ -28,6 +28,7 @@ class Feature(Enum):
     CLOSING_BATCH = 6, "a batch without a backup"
     EARLY_SUMS = 6, "summing uploads before their batch"
     THRESHOLD_CONSENT = (6, "a site's minimum example threshold")
+    VERIFIED_STEPS = (6, "a second worker's verification of steps")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

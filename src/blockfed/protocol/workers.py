@@ -1,18 +1,19 @@
 """What workers exchange with the coordinator and with each other."""
 
 from functools import cached_property
-from typing import Annotated, TypeVar
+from typing import Annotated, NamedTuple, TypeVar
 
 from pydantic import Field
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.codec import Encoding
 from blockfed.model.config import OptimizerSettings
-from blockfed.model.manifest import StoredChunk
+from blockfed.model.manifest import StoredChunk, StoredStep
 from blockfed.model.record import (
     EMPTY_DICT,
     OMIT_IF_EMPTY,
     OMIT_IF_NONE,
+    Digest,
     Name,
     PositiveNumber,
     Record,
@@ -131,6 +132,11 @@ class AccumulatorSource(Record):
     chunk_indexes: tuple[int, ...]
 
 
+class ShardDigests(Record):
+    owner: Address
+    digests: dict[int, Digest]  # of the values in the latest version, by chunk index
+
+
 class Assign(Command):
     """Sets the worker's shard. The sequence ID becomes the ID of the assignment."""
 
@@ -141,6 +147,8 @@ class Assign(Command):
     sources: tuple[AccumulatorSource, ...]  # accumulators to copy before replying
     extensions: Annotated[tuple[SchemaExtension, ...], OMIT_IF_EMPTY] = ()
     local_replica_names: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # in the worker's region
+    # With `Feature.VERIFIED_STEPS`: the shards whose steps the worker verifies.
+    verified_shards: Annotated[tuple[ShardDigests, ...], OMIT_IF_EMPTY] = ()
 
 
 class ShardCommand(Command):
@@ -234,6 +242,8 @@ class Finalize(ShardCommand):
     # The owned chunks that this worker finalizes. None: all.
     root_indexes: Annotated[tuple[int, ...] | None, OMIT_IF_NONE] = None
     remote_sums: Annotated[tuple[RemoteSums, ...], OMIT_IF_EMPTY] = ()
+    # With `Feature.VERIFIED_STEPS`: the last vote failed, so no cached result or input is trusted.
+    is_retry: Annotated[bool, OMIT_IF_EMPTY] = False
 
 
 class FinalizeReply(Record):
@@ -241,6 +251,20 @@ class FinalizeReply(Record):
     squared_step_norms: dict[str, float]
     non_finite_blocks: tuple[str, ...]
     undecodable_blocks: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # their sums are invalid
+
+
+class NewStep(NamedTuple):
+    chunk_index: int
+    owner_index: int
+    step: StoredStep
+    digest: Digest  # of its result
+
+
+class VerifySteps(Command):
+    """With `Feature.VERIFIED_STEPS`. The reply lists the chunks whose step is wrong."""
+
+    owners: dict[int, Address]  # by `NewStep.owner_index`
+    steps: tuple[NewStep, ...]
 
 
 class Distribute(ShardCommand):
@@ -289,6 +313,7 @@ PREPARE = define_command("prepare", Prepare, PrepareReply)
 COMPACT = define_command("compact", Compact, Empty)
 FOLD = define_command("fold", Fold, Empty)
 FINALIZE = define_command("finalize", Finalize, FinalizeReply)
+VERIFY_STEPS = define_command("verify-steps", VerifySteps, ChunkIndexes)
 DISTRIBUTE = define_command("distribute", Distribute, Empty)
 MEASURE_AGREEMENT = define_command("agreement", MeasureAgreement, Cosines)
 PROBE_PEER = Call("/v1/worker/probe-peer", {Role.REPLICA}, ProbePeer, ProbeResult)

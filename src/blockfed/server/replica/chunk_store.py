@@ -23,6 +23,7 @@ from blockfed.server.replica.packs import (
     PACK_SUFFIX,
     Extent,
     PackItem,
+    StepLink,
     decode_index,
     encode_pack,
     read_index,
@@ -149,12 +150,38 @@ class ChunkStore:
         with self._lock:
             return self._index.find_chain(digest, self._has_file, self._unreadable)
 
-    def read_change_times(self, digests: Iterable[Digest]) -> dict[Digest, int]:
-        """Return when each chunk's file was last modified, in nanoseconds. Omits a missing file."""
+    def find_step(self, digest: Digest, link: StepLink) -> Extent | None:
+        with self._lock:
+            return self._index.find_step(digest, link, self._unreadable)
+
+    def has_extents(self, extents: Iterable[Extent]) -> bool:
+        """Return whether no read or collection has removed any of `extents`. Makes no I/O."""
+        with self._lock:
+            return all(
+                extent not in self._unreadable
+                and (extent.size is None or self._index.has_extent(extent))
+                for extent in extents
+            )
+
+    def verify_chain(self, chain: Chain, digest: Digest, check: DiskCheck) -> bool:
+        """Return whether the disk's `chain` is chunk `digest`. If not, act like `read_chunk`."""
+        if chain and (
+            self._read_in_one_call(chain, (), digest, check)
+            or self._apply_chain(chain, (), digest, check) is not None
+        ):
+            return True
+        self.read_chunk(digest, check)
+        return False
+
+    def verify_extent(self, extent: Extent, check: DiskCheck) -> bool:
+        return self._read_verified(extent, check) is not None
+
+    def read_change_times(self, file_names: Iterable[str]) -> dict[str, int]:
+        """Return when each file was last modified, in nanoseconds. Omits a missing file."""
         times = {}
-        for digest in digests:
+        for name in file_names:
             with contextlib.suppress(OSError):
-                times[digest] = os.stat(self._get_path(digest)).st_ctime_ns
+                times[name] = os.stat(self._get_path(name)).st_ctime_ns
         return times
 
     def list_file_names(self) -> list[str]:
@@ -253,15 +280,18 @@ class ChunkStore:
         self, base_digest: Digest, steps: Sequence[Payload], digest: Digest, check: DiskCheck
     ) -> memoryview | None:
         """The usual case of a vote: a large, intact chunk. After None, nothing is known."""
-        if self._max_file_bytes < MIN_DIRECT_READ_BYTES:
-            return None
         with self._lock:
             chain = self._index.find_chain(
                 base_digest,
                 lambda d: d in self._file_digests or d in self._written_digests,
                 self._unreadable,
             )
-        if not chain or chain[0].size is not None:
+        return self._read_in_one_call(chain, steps, digest, check)
+
+    def _read_in_one_call(
+        self, chain: Chain, steps: Sequence[Payload], digest: Digest, check: DiskCheck
+    ) -> memoryview | None:
+        if self._max_file_bytes < MIN_DIRECT_READ_BYTES or not chain or chain[0].size is not None:
             return None
         if not all(extent.file_name in check.checked_packs for extent in chain[1:]):
             return None

@@ -49,14 +49,21 @@ class ChunkWriter:
         # A loop iteration admits only a few sites' calls, so it must not serve every stream.
         async with self._turn_lock:
             await asyncio.sleep(0)
-            while len(self._tasks) >= self._max_batch_count:
-                finished, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
-                self._tasks -= finished
-                await asyncio.gather(*finished)
+            await self._wait_for_thread()
             if is_small_chunk(chunk_size):
                 self._start_small_jobs()
             else:
                 self._start_large_jobs()
+
+    async def add_item(self, item: PackItem) -> None:
+        """Put `item` into a pack, without a job. May raise the error of an earlier job."""
+        self._items.append(item)
+        self._item_bytes += len(item.content)
+        if self._item_bytes >= PACK_BYTES:
+            async with self._turn_lock:
+                await self._wait_for_thread()
+                if self._item_bytes >= PACK_BYTES:
+                    self._tasks.add(asyncio.create_task(self._write_pack(self._take_items())))
 
     async def finish_jobs(self) -> None:
         """Make the results of every job durable, or raise the first error."""
@@ -65,8 +72,14 @@ class ChunkWriter:
             self._start_large_jobs()
         await asyncio.gather(*self._tasks, return_exceptions=True)
         await asyncio.gather(*self._tasks)
-        await self._write_pack()
+        await self._write_pack(self._take_items())
         await asyncio.to_thread(self._chunks.sync_chunks)
+
+    async def _wait_for_thread(self) -> None:
+        while len(self._tasks) >= self._max_batch_count:
+            finished, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_COMPLETED)
+            self._tasks -= finished
+            await asyncio.gather(*finished)
 
     def _start_large_jobs(self) -> None:
         if jobs := self._large_jobs[:LARGE_CHUNKS_PER_BATCH]:
@@ -87,7 +100,7 @@ class ChunkWriter:
         self._items += items
         self._item_bytes += sum(len(item.content) for item in items)
         if self._item_bytes >= PACK_BYTES:
-            await self._write_pack()
+            await self._write_pack(self._take_items())
 
     def _run_jobs(self, jobs: list[Job]) -> list[PackItem]:
         """Write the results that get a file each, and return the others."""
@@ -102,8 +115,11 @@ class ChunkWriter:
             return []
         return items
 
-    async def _write_pack(self) -> None:
+    def _take_items(self) -> list[PackItem]:
         items, self._items, self._item_bytes = self._items, [], 0
+        return items
+
+    async def _write_pack(self, items: list[PackItem]) -> None:
         if items:
             await asyncio.to_thread(self._chunks.write_pack, items)
 

@@ -8,7 +8,7 @@ from collections.abc import Callable, Container, Iterable, Iterator, Set
 from dataclasses import dataclass
 
 from blockfed.model.record import Digest
-from blockfed.server.replica.packs import Extent
+from blockfed.server.replica.packs import Extent, StepLink
 
 Chain = tuple[Extent, ...]
 
@@ -52,6 +52,15 @@ class PackIndex:
             for extent in list(pack.extents):
                 self.remove_extent(extent)
             del self.packs[file_name]
+
+    def has_extent(self, extent: Extent) -> bool:
+        return (pack := self.packs.get(extent.file_name)) is not None and extent in pack.extents
+
+    def find_step(
+        self, digest: Digest, link: StepLink, excluded: Container[Extent]
+    ) -> Extent | None:
+        copies = (e for e in self._steps.get(link.result_digest, ()) if e not in excluded)
+        return next((e for e in copies if (e.digest, e.link) == (digest, link)), None)
 
     def find_chain(
         self, digest: Digest, has_file: Callable[[Digest], bool], excluded: Container[Extent]

@@ -103,6 +103,7 @@ class Replica:
         self._checked_vote_job: _VoteJob | None = None
         self._is_registered = False
         self._is_maintenance_due = False
+        self._is_verification_due = False
         self._changed = Signal()
 
         peers = [address for address in replicas if address.node != name]
@@ -159,6 +160,7 @@ class Replica:
             await run_until_first(
                 self._follow_state(),
                 self._maintain_disk(),
+                self._verify_bases(),
                 self._copy_old_records(),
                 self._scrub_disk(),
                 *([self._maintain_frozen_base()] if self._frozen_base.digests else []),
@@ -228,6 +230,20 @@ class Replica:
             self._raise_alert("snapshots", f"cannot write snapshots or compact packs: {error}")
         else:
             self._alerts.pop("snapshots", None)
+        self._is_verification_due = True
+        self._changed.notify()
+
+    async def _verify_bases(self) -> NoReturn:
+        """Read each version from the disk while the sites train, but not while a vote runs."""
+        while True:
+            await self._changed.wait_until(lambda: self._is_verification_due)
+            self._is_verification_due = False
+            with self._repair_corruption():
+                await self._version_store.verify_bases(self._wait_for_vote)
+
+    async def _wait_for_vote(self) -> None:
+        while self._vote_job and not self._vote_job.task.done():
+            await asyncio.wait([self._vote_job.task])
 
     async def _maintain_frozen_base(self) -> NoReturn:
         """Verify and repair it before a vote has to wait for that."""
@@ -380,7 +396,10 @@ class Replica:
     async def _copy_candidate(self, request: VoteRequest) -> None:
         """Prefer the workers of this region, so that the steps cross to it only once."""
         store = partial(
-            self._version_store.store_candidate, request.record, is_early=request.is_early
+            self._version_store.store_candidate,
+            request.record,
+            is_early=request.is_early,
+            verified_indexes=request.verified_indexes,
         )
         routing = request.region_routings.get(self.region or "", request.routing)
         if routing != request.routing:

@@ -7,13 +7,14 @@ and 1 if lossless. Chunks take turns to get their snapshot, after the commit. A 
 outlasts the recent ones is stored whole. Damage to a chain affects its later revisions, until the
 replica has copied the first of them from a peer.
 
-A vote reads each chain from the disk, adds the new step, compares the digest, and syncs only that
-step. Optimizer state is always whole.
+A vote syncs only the new step. If a second worker rebuilds the chunk's digest, and this replica has
+verified the base from its disk in the open round, that is all. Otherwise the vote reads the chain
+from the disk, adds the step and compares the digest. Optimizer state is always whole.
 """
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import NamedTuple
@@ -35,7 +36,8 @@ from blockfed.server.replica.chunk_writer import (
     is_small_chunk,
     open_chunk_writer,
 )
-from blockfed.server.replica.packs import PackItem, StepLink
+from blockfed.server.replica.pack_index import Chain
+from blockfed.server.replica.packs import Extent, PackItem, StepLink
 from blockfed.transport.download import ChunkDownloader
 
 
@@ -46,6 +48,10 @@ class ChunkRevision(NamedTuple):
     chunk: Chunk
     steps: Sequence[StoredStep] = ()
     block_revision: int = 0
+
+    @property
+    def last_link(self) -> StepLink:
+        return StepLink(self.steps[-1].encoding, self.steps[-1].base_digest, self.digest)
 
     @property
     def snapshot_period(self) -> int:
@@ -61,6 +67,12 @@ class ChunkRevision(NamedTuple):
         """Chunks take turns, so that every version writes and every vote reads equally much."""
         period = self.snapshot_period
         return step_count >= period or (self.block_revision + self.chunk.index) % period == 0
+
+    def needs_snapshot_in_vote(self, step_count: int) -> bool:
+        """A large chunk's snapshot follows the commit, unless the last one is overdue."""
+        if is_small_chunk(self.chunk.size):
+            return self.is_snapshot_due(step_count)
+        return step_count > self.snapshot_period
 
 
 def list_revisions(layout: Layout, manifest: Manifest) -> Iterator[ChunkRevision]:
@@ -95,7 +107,16 @@ class _Rebuild:
     revision: ChunkRevision
     steps: Sequence[StoredStep]
     writes_snapshot: bool
+    is_verified: bool = False  # its base and its only step, so the step is stored unread
     contents: dict[Digest, memoryview] = field(default_factory=dict)  # of the received steps
+
+
+@dataclass
+class _Plan:
+    # Stored revisions to read from the disk: only the given step, or else the whole chain.
+    checks: list[tuple[ChunkRevision, Extent | None]] = field(default_factory=list)
+    rebuilds: list[_Rebuild] = field(default_factory=list)
+    downloads: list[ChunkRevision] = field(default_factory=list)
 
 
 @dataclass
@@ -108,37 +129,64 @@ class VersionCopy:
     routing: Routing | None  # None: the peers send everything
     # A commit waits, so snapshots are deferred, and the stored revisions are read from the disk.
     is_final_vote: bool
+    verified_chains: Mapping[Digest, Chain]  # as in `VerifiedBases`
+    verified_indexes: Container[int]  # as in `VoteRequest`
+    _wrong_indexes: list[int] = field(default_factory=list, init=False)  # of chunks, by their step
     _check: DiskCheck = field(default_factory=DiskCheck, init=False)
     _intact_digests: set[Digest] = field(default_factory=set, init=False)
     _unreachable_sources: set[Address | None] = field(default_factory=set, init=False)
 
     async def store_revisions(self) -> None:
         """Return once this disk durably rebuilds every revision."""
-        stored, rebuilds, downloads = await asyncio.to_thread(self._plan_transfers)
+        plan = await asyncio.to_thread(self._plan_transfers)
         async with open_chunk_writer(self.chunks) as writer:
             await run_all(
                 [
-                    self._download_steps(writer, rebuilds),
-                    self._download_snapshots(writer, downloads),
-                    self._verify_revisions(writer, stored),
+                    self._download_steps(writer, plan.rebuilds),
+                    self._download_snapshots(writer, plan.downloads),
+                    self._verify_revisions(writer, plan.checks),
                 ]
             )
-        attempted = (*stored, *(rebuild.revision for rebuild in rebuilds))
+        if self._wrong_indexes:
+            detail = f"the step of chunk {min(self._wrong_indexes)} does not rebuild its digest"
+            raise RequestError(ErrorCode.INTERNAL_ERROR, detail)
+        attempted = (*(r for r, _ in plan.checks), *(rebuild.revision for rebuild in plan.rebuilds))
         if failed := [r for r in attempted if r.digest not in self._intact_digests]:
             async with open_chunk_writer(self.chunks) as writer:
                 await self._download_snapshots(writer, failed)
 
-    def _plan_transfers(self) -> tuple[list[ChunkRevision], list[_Rebuild], list[ChunkRevision]]:
-        """Return the revisions to verify, to rebuild from steps, and to download whole."""
-        stored, missing, rebuilds, downloads = list[ChunkRevision](), list[ChunkRevision](), [], []
+    def _plan_transfers(self) -> _Plan:
+        plan, missing = _Plan(), []
         for revision in self.revisions:
-            (stored if self.chunks.find_chain(revision.digest) else missing).append(revision)
+            if revision.digest in self.verified_chains:
+                continue
+            if step := self._select_verified_step(revision):
+                if extent := self._find_last_step(revision):
+                    plan.checks.append((revision, extent))
+                else:
+                    plan.rebuilds.append(_Rebuild(revision, [step], False, is_verified=True))
+            elif self.chunks.find_chain(revision.digest):
+                plan.checks.append((revision, None))
+            else:
+                missing.append(revision)
         for revision in missing:
             if rebuild := self._plan_rebuild(revision, len(missing) > SMALL_CHUNKS_PER_BATCH):
-                rebuilds.append(rebuild)
+                plan.rebuilds.append(rebuild)
             else:
-                downloads.append(revision)
-        return stored if self.is_final_vote else [], rebuilds, downloads
+                plan.downloads.append(revision)
+        if not self.is_final_vote:
+            plan.checks.clear()
+        return plan
+
+    def _select_verified_step(self, revision: ChunkRevision) -> StoredStep | None:
+        """Return the last step of `revision`, if this replica may store it without a rebuild."""
+        if revision.chunk.index not in self.verified_indexes:
+            return None
+        steps = revision.steps[-1:]
+        if not select_chain(steps, revision.chunk.size, self.verified_chains.__contains__):
+            return None
+        step_count = len(self.verified_chains[steps[0].base_digest])
+        return None if revision.needs_snapshot_in_vote(step_count) else steps[0]
 
     def _plan_rebuild(self, revision: ChunkRevision, has_many_chunks: bool) -> _Rebuild | None:
         size, find_chain = revision.chunk.size, self.chunks.find_chain
@@ -148,22 +196,43 @@ class VersionCopy:
         if not (steps := select_chain(revision.steps, size, lambda d: bool(find_chain(d)))):
             return None
         step_count = len(find_chain(steps[0].base_digest)) - 1 + len(steps)
-        if self.is_final_vote and not is_small_chunk(size):
-            writes_snapshot = step_count > revision.snapshot_period  # the last one is overdue
+        if self.is_final_vote:
+            writes_snapshot = revision.needs_snapshot_in_vote(step_count)
         else:
             writes_snapshot = revision.is_snapshot_due(step_count)
         if is_exact and writes_snapshot and self.routing is None:
             return None  # a peer would read two chunks to recompute the step
         return _Rebuild(revision, steps, writes_snapshot)
 
-    async def _verify_revisions(self, writer: ChunkWriter, revisions: list[ChunkRevision]) -> None:
-        def verify_chunk(digest: Digest) -> Iterable[PackItem]:
-            if self.chunks.read_chunk(digest, self._check) is not None:
-                self._intact_digests.add(digest)
+    async def _verify_revisions(
+        self, writer: ChunkWriter, checks: list[tuple[ChunkRevision, Extent | None]]
+    ) -> None:
+        def verify_step(revision: ChunkRevision, step: Extent) -> Iterable[PackItem]:
+            if self.chunks.verify_extent(step, self._check):
+                self._intact_digests.add(revision.digest)
             return ()
 
-        for revision in revisions:
-            await writer.start_job(partial(verify_chunk, revision.digest), revision.chunk.size)
+        def verify_chain(revision: ChunkRevision) -> Iterable[PackItem]:
+            step = self._find_last_step(revision)
+            if self.chunks.read_chunk(revision.digest, self._check) is not None:
+                self._intact_digests.add(revision.digest)
+            elif step and self.chunks.verify_extent(step, self._check):
+                self._record_mismatch(revision)
+            return ()
+
+        for revision, step in checks:
+            job = partial(verify_step, revision, step) if step else partial(verify_chain, revision)
+            await writer.start_job(job, revision.chunk.size)
+
+    def _find_last_step(self, revision: ChunkRevision) -> Extent | None:
+        if not revision.steps:
+            return None
+        return self.chunks.find_step(revision.steps[-1].digest, revision.last_link)
+
+    def _record_mismatch(self, revision: ChunkRevision) -> None:
+        """The last step is intact, but gave another digest. Over an intact base, it is wrong."""
+        if self.routing and self.chunks.read_chunk(revision.steps[-1].base_digest, self._check):
+            self._wrong_indexes.append(revision.chunk.index)
 
     async def _download_steps(self, writer: ChunkWriter, rebuilds: list[_Rebuild]) -> None:
         waiting: dict[Digest, list[_Rebuild]] = defaultdict(list)  # by the digest of a step
@@ -174,7 +243,11 @@ class VersionCopy:
         async def receive_step(digest: Digest, content: memoryview) -> None:
             for rebuild in waiting.pop(digest, ()):
                 rebuild.contents[digest] = content
-                if all(step.digest in rebuild.contents for step in rebuild.steps):
+                if rebuild.is_verified:
+                    link = rebuild.revision.last_link
+                    self._intact_digests.add(link.result_digest)
+                    await writer.add_item(PackItem(digest, rebuild.contents.pop(digest), link))
+                elif all(step.digest in rebuild.contents for step in rebuild.steps):
                     job = partial(self._rebuild_revision, rebuild)
                     await writer.start_job(job, rebuild.revision.chunk.size)
 
@@ -195,6 +268,8 @@ class VersionCopy:
         payloads = [Payload(s.encoding, chunk.value_count, contents[s.digest]) for s in steps]
         content = self.chunks.rebuild_chunk(steps[0].base_digest, payloads, digest, self._check)
         if content is None:
+            if len(steps) == 1:
+                self._record_mismatch(rebuild.revision)
             return
         self._intact_digests.add(digest)
         if rebuild.writes_snapshot:

@@ -12,10 +12,10 @@ import contextlib
 import itertools
 import logging
 import math
-from collections.abc import Collection, Container, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Container, Iterable, Iterator, Mapping
 from functools import partial
 
-from blockfed.concurrency import get_monotonic_time
+from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest
@@ -26,10 +26,11 @@ from blockfed.protocol.sites import Routing
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.history import MissingRecordError
 from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
-from blockfed.server.replica.chunk_writer import open_chunk_writer
+from blockfed.server.replica.chunk_writer import SMALL_CHUNKS_PER_BATCH, open_chunk_writer
 from blockfed.server.replica.history import History
 from blockfed.server.replica.packs import PackItem
 from blockfed.server.replica.record_store import RecordStore
+from blockfed.server.replica.verified_bases import VerifiedBases
 from blockfed.server.replica.version_copy import (
     ChunkRevision,
     VersionCopy,
@@ -39,6 +40,8 @@ from blockfed.server.replica.version_copy import (
 from blockfed.transport.download import ChunkDownloader
 
 MAX_PARALLEL_SNAPSHOTS = 4  # which leaves threads for a vote
+PARALLEL_VERIFICATION_COUNT = 2  # one reads while the other hashes
+VERIFICATION_BATCH_BYTES = 8 << 20
 RESERVATION_SECONDS = 6 * 3600  # for an operator to upload new blocks and commit them
 
 logger = logging.getLogger(__name__)
@@ -94,6 +97,7 @@ class VersionStore:
         # Each version whose due snapshots are written, and whether it was archived by then.
         self._snapshotted_versions: set[tuple[int, bool]] = set()
         self._compacted_number: int | None = None  # the latest version at the last compaction
+        self._bases = VerifiedBases(chunks, -1)
 
     async def reserve_chunks(self, digests: Collection[Digest]) -> None:
         """Keep `digests` for a limited time, although no version has them yet."""
@@ -101,13 +105,24 @@ class VersionStore:
             self._reservations |= dict.fromkeys(digests, get_monotonic_time() + RESERVATION_SECONDS)
 
     async def store_candidate(
-        self, record: VersionRecord, routing: Routing | None, *, is_early: bool = False
+        self,
+        record: VersionRecord,
+        routing: Routing | None,
+        *,
+        is_early: bool = False,
+        verified_indexes: Iterable[int] = (),
     ) -> None:
         """Pin `record`, in place of an abandoned candidate, and sync all of it to the disk."""
         content = _VersionContent(self._layout, record)
         async with self._collection_lock:
             self._candidates[record.manifest.number] = content
-        await self._copy_chunks(record, record.chunk_digests, routing, is_final_vote=not is_early)
+        await self._copy_chunks(
+            record,
+            record.chunk_digests,
+            routing,
+            is_final_vote=not is_early,
+            verified_indexes=frozenset(verified_indexes),
+        )
         if routing:  # no other replica may have the new steps that rebuilt no chunk here
             new_steps = content.lossy_steps.keys() - self._recent_lossy_steps
             await self._copy_steps(
@@ -198,6 +213,34 @@ class VersionStore:
             raise
         is_new, self._compacted_number = latest_number != self._compacted_number, latest_number
         await asyncio.to_thread(self._chunks.compact_packs, int(is_new))
+
+    async def verify_bases(self, wait_for_turn: Callable[[], Awaitable[object]]) -> None:
+        """Read the latest version from the disk, so that the next vote does not have to.
+
+        It starts after `compact_versions`, whose snapshots replace chains, and skips what this
+        round has verified. `wait_for_turn` precedes each batch of reads.
+        """
+        if (number := self._compacted_number) is None or number not in self._retained:
+            return
+        if self._bases.version_number != number:
+            self._bases = VerifiedBases(self._chunks, number)
+        bases, check = self._bases, DiskCheck()
+        digests = sorted(
+            itertools.filterfalse(bases.has_digest, self._retained[number].chunk_digests)
+        )
+        batch_size = -(-VERIFICATION_BATCH_BYTES // self._layout.schema.chunk_bytes)
+        batch_size = min(batch_size, SMALL_CHUNKS_PER_BATCH)
+        starts = iter(range(0, len(digests), batch_size))
+
+        async def verify_batches() -> None:
+            for start in starts:
+                await wait_for_turn()
+                if number < self._history.highest_number:
+                    return
+                batch = digests[start : start + batch_size]
+                await asyncio.to_thread(bases.verify_chunks, batch, check)
+
+        await run_all(verify_batches() for _ in range(PARALLEL_VERIFICATION_COUNT))
 
     async def reclaim_space(self) -> None:
         """Compact the packs after a failed write, which they may have left no space for."""
@@ -303,11 +346,23 @@ class VersionStore:
         routing: Routing | None,
         *,
         is_final_vote: bool = False,
+        verified_indexes: Container[int] = (),
     ) -> None:
         """Make the chunks `digests` of `record` durable. Without `routing`, a peer sends them."""
         all_revisions = list_revisions(self._layout, record.manifest)
         revisions = {r.digest: r for r in all_revisions if r.digest in digests}.values()
-        copy = VersionCopy(self._chunks, self._downloader, revisions, routing, is_final_vote)
+        chains = {}
+        if routing and (bases := self._bases).version_number == record.manifest.number - 1:
+            chains = await asyncio.to_thread(bases.select_unchanged_chains)
+        copy = VersionCopy(
+            self._chunks,
+            self._downloader,
+            revisions,
+            routing,
+            is_final_vote,
+            chains,
+            verified_indexes,
+        )
         async with self._collection_lock:
             self._pinned_bases[id(copy)] = {s.base_digest for r in revisions for s in r.steps}
         try:

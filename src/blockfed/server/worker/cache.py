@@ -1,6 +1,7 @@
 """Committed and candidate chunks, by digest. What is missing is read from a replica."""
 
 import asyncio
+import logging
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -9,7 +10,7 @@ from blockfed.concurrency import Signal
 from blockfed.model.codec import Payload
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import StoredChunk
-from blockfed.model.record import Digest
+from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import DeferrableFrame, Frame
 from blockfed.transport.download import ChunkDownloader
@@ -17,6 +18,8 @@ from blockfed.transport.download import ChunkDownloader
 MIN_UNPINNED_BYTES = 64 << 20
 CHUNKS_PER_READ = 16
 CHUNKS_PER_STREAM_READ = 4  # each stream may have this many queued when the throttle starts
+
+logger = logging.getLogger(__name__)
 
 
 class DeferredChunk(NamedTuple):
@@ -73,6 +76,17 @@ class ChunkCache:
         for digest in self._state_digests:
             if isinstance(entry := self._pinned.get(digest), DeferredChunk):
                 self._pinned[digest] = entry.compute_values()
+                await asyncio.sleep(0)
+
+    async def discard_corrupt_chunks(self) -> None:
+        """Hash the shard's state, so that a replica replaces what has changed in memory."""
+        for digest in self._state_digests:
+            if (payload := self._get_payload(digest)) is not None:
+                if compute_digest(payload) != digest:
+                    logger.error("chunk %s was corrupt in this worker's memory", digest)
+                    self._unpinned_bytes -= len(self._unpinned.pop(digest, b""))
+                    if digest in self._pinned:
+                        self._pinned[digest] = None
                 await asyncio.sleep(0)
 
     def expect_chunks(self, layout: Layout, chunks: Mapping[int, StoredChunk]) -> None:

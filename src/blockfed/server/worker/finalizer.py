@@ -55,6 +55,8 @@ class Finalizer:
             if chunk.index in root_indexes and chunk.block in _select_weights(command, chunk)
         ]
         inputs = {chunk.index: _list_inputs(command, chunk) for chunk in chunks}
+        if command.is_retry:
+            self._results = {}
         results = {i: entry for i, entry in self._results.items() if entry[0] == inputs.get(i)}
         self._results = results
         self._cache.pin_chunks(self._layout, command.owned_chunks)
@@ -62,6 +64,8 @@ class Finalizer:
             self._cache.add_pinned_chunks(result.payloads if result else {})
 
         await self._cache.compute_deferred_chunks()
+        if command.is_retry:
+            await self._cache.discard_corrupt_chunks()
         digests = [d for chunk in chunks for d in command.owned_chunks[chunk.index].state_digests]
         payloads = await self._cache.load_chunks(digests)
         if missing := set(digests) - payloads.keys():

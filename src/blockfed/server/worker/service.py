@@ -32,6 +32,7 @@ from blockfed.server.worker.probes import IngressMeter, add_probe_routes
 from blockfed.server.worker.shard import Shard
 from blockfed.server.worker.staging import Staging
 from blockfed.server.worker.state import WorkerState
+from blockfed.server.worker.step_verifier import StepVerifier
 from blockfed.server.worker.upload_handlers import UploadHandlers
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
@@ -73,6 +74,7 @@ class Worker:
         self._cache = ChunkCache(self._downloader)
         self._finalizer = Finalizer(self._layout, self._accumulators, self._cache)
         self._ingress = IngressMeter()
+        self._verifier = StepVerifier(self._layout, self._downloader)
         self._served_bytes = 0
         self._get_cpu_seconds = get_cpu_seconds
         self._reported_cpu_seconds = 0.0
@@ -96,6 +98,7 @@ class Worker:
         router.add_call(workers.COMPACT, self._compact_uploads)
         router.add_call(workers.FOLD, self._fold_batch)
         router.add_call(workers.FINALIZE, self._finalize_chunks)
+        router.add_call(workers.VERIFY_STEPS, self._verify_steps)
         router.add_call(workers.DISTRIBUTE, self._distribute_chunks)
         router.add_call(workers.MEASURE_AGREEMENT, self._uploads.samples.measure_agreement)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, measure_ingress(self._store_backup))
@@ -164,7 +167,8 @@ class Worker:
             with contextlib.suppress(RequestError):
                 if missing and await self._cache.load_chunks(missing):
                     continue
-            await self._changed.wait()
+            if missing or not await self._verifier.load_next_bases():
+                await self._changed.wait()
 
     async def _read_chunks(self, peer: Peer, request: ChunkRequest) -> AsyncIterator[Frame]:
         async for frame in self._cache.stream_frames(request.digests):
@@ -239,6 +243,7 @@ class Worker:
         self._downloader.local_replica_names = command.local_replica_names
         self._downloader.has_remote_replicas = self.info.region is not None
         self._cache.pin_chunks(self._layout, command.owned_chunks)
+        self._verifier.set_shards(command.verified_shards)
         self._changed.notify()
         await shard.restore_accumulators()
         return Empty()
@@ -272,6 +277,10 @@ class Worker:
     async def _finalize_chunks(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
         shard = self._state.get_shard(command)
         return await self._finalizer.finalize_chunks(command, shard, self._aggregator)
+
+    async def _verify_steps(self, _: Peer, command: workers.VerifySteps) -> ChunkIndexes:
+        self._state.fence_command(command)
+        return await self._verifier.verify_steps(command)
 
     async def _distribute_chunks(self, _: Peer, command: workers.Distribute) -> Empty:
         self._state.get_shard(command)

@@ -17,6 +17,7 @@ from blockfed.protocol.workers import (
     WorkerInfo,
 )
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.rounds.verification import list_verified_shards
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.coordinator.workers.balance import Balancer
@@ -75,6 +76,7 @@ async def assign_chunks(
             sources=_select_sources(placement, worker_index, holders or {}),
             extensions=manifest.extensions,
             local_replica_names=tuple(n for n, region in replica_regions if region == group.region),
+            verified_shards=list_verified_shards(context, placement, worker_index, stored_chunks),
         )
 
     bytes_per_worker = 2 * layout.size / len(workers)

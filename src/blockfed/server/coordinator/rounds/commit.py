@@ -1,11 +1,12 @@
 """Turns the open round, a rollback or an extension into the next committed version."""
 
+import asyncio
 import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
-from blockfed.concurrency import run_until_first
+from blockfed.concurrency import cancel_tasks, run_until_first
 from blockfed.model.layout import Layout
 from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry
@@ -16,6 +17,7 @@ from blockfed.protocol.sites import Routing
 from blockfed.protocol.workers import FinalizeReply
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.rounds.verification import Verification, verify_steps
 from blockfed.server.coordinator.rules.dominant_sites import record_withheld_sums
 from blockfed.server.coordinator.rules.optimizer_resets import (
     clear_optimizer_state,
@@ -38,6 +40,7 @@ class Candidate(NamedTuple):
     routing: Routing | None = None
     worker_ids: frozenset[str] = frozenset()  # of the workers that computed them
     region_routings: Mapping[str, Routing] = {}  # as in `VoteRequest`
+    verifications: Sequence[Verification] = ()
 
 
 async def build_round_version(
@@ -101,18 +104,39 @@ async def store_candidate(
         await (
             context.confirm_leadership()
         )  # building and sending it together may outlast the timeout
+    return await run_until_first(
+        _request_votes(context, candidate, is_early=True)
+        if is_early
+        else _request_verified_votes(context, candidate),
+        *(g.pool.raise_on_suspicion(candidate.worker_ids) for g in context.groups.values()),
+        *(g.pool.raise_when_empty() for g in _list_root_groups(context, candidate)),
+    )
+
+
+async def _request_votes(
+    context: LeaderContext, candidate: Candidate, *, is_early: bool = False
+) -> dict[str, str]:
     request = VoteRequest(
         sequence_id=context.issue_sequence_id(),
         record=candidate.record,
         routing=candidate.routing,
         is_early=is_early,
         region_routings=dict(candidate.region_routings),
+        verified_indexes=tuple(s.chunk_index for v in candidate.verifications for s in v.steps),
     )
-    return await run_until_first(
-        collect_votes(context.network, context.replicas, request),
-        *(g.pool.raise_on_suspicion(candidate.worker_ids) for g in context.groups.values()),
-        *(g.pool.raise_when_empty() for g in _list_root_groups(context, candidate)),
-    )
+    return await collect_votes(context.network, context.replicas, request)
+
+
+async def _request_verified_votes(context: LeaderContext, candidate: Candidate) -> dict[str, str]:
+    """Return votes that rely only on verifications that have succeeded."""
+    votes = asyncio.create_task(_request_votes(context, candidate))
+    try:
+        verifications = await verify_steps(context, candidate.verifications)
+        if len(verifications) == len(candidate.verifications):
+            return await votes
+    finally:
+        await cancel_tasks([votes])
+    return await _request_votes(context, candidate._replace(verifications=verifications))
 
 
 def _list_root_groups(context: LeaderContext, candidate: Candidate) -> list[WorkerGroup]:

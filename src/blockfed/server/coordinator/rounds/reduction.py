@@ -11,6 +11,7 @@ from blockfed.model.manifest import StoredChunk
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import Routing
+from blockfed.protocol.versioning import Feature
 from blockfed.protocol.workers import (
     DISTRIBUTE,
     FINALIZE,
@@ -24,6 +25,7 @@ from blockfed.protocol.workers import (
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import BatchRecord
 from blockfed.server.coordinator.rounds.commit import Candidate, build_round_version
+from blockfed.server.coordinator.rounds.verification import Verification, plan_verifications
 from blockfed.server.coordinator.rules.reduction import select_roots
 from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
@@ -88,10 +90,18 @@ class Reducer:
         record = await build_round_version(context, sealed, [r for part in replies for r in part])
         routing = _build_root_routing(assignments, roots)
         root_ids = frozenset[str]().union(*(a.placement.worker_ids for a in assignments.values()))
-        if len(assignments) == 1:
-            return Candidate(record, routing, root_ids)
         old, new = sealed.index_old_chunks(), record.manifest.index_chunks(context.layout)
         changed = {index: new[index] for index in roots if new[index] != old[index]}
+        verifications: list[Verification] = []
+        for name, assignment in assignments.items():
+            computed = {
+                index: stored
+                for index, stored in changed.items()
+                if roots[index] == name and stored.digest != old[index].digest
+            }
+            verifications += plan_verifications(context, assignment, computed)
+        if len(assignments) == 1:
+            return Candidate(record, routing, root_ids, verifications=verifications)
         results = await run_all(
             _distribute_chunks(context, a, changed, roots, routing) for a in assignments.values()
         )
@@ -100,7 +110,7 @@ class Reducer:
             for assignment, is_pinned in zip(assignments.values(), results, strict=True)
             if is_pinned and assignment.group.region and len(set(regions.values())) > 1
         }
-        return Candidate(record, routing, root_ids, region_routings)
+        return Candidate(record, routing, root_ids, region_routings, verifications)
 
     async def _finalize_group(
         self, name: str, assignments: Assignments, sealed: RoundSnapshot, roots: Roots
@@ -108,7 +118,10 @@ class Reducer:
         context, assignment = self._context, assignments[name]
         placement, old_chunks = assignment.placement, sealed.index_old_chunks()
         others = [other for other in assignments.values() if other is not assignment]
-        sequence_id = context.issue_sequence_id()
+        sequence_id, state = context.issue_sequence_id(), context.state_store.state
+        is_retry = context.vote_monitor.has_failed and state.supports_feature(
+            Feature.VERIFIED_STEPS
+        )
 
         def build_command(worker_index: int, worker: WorkerInfo) -> Finalize:
             indexes = placement.shards[worker_index]
@@ -127,6 +140,7 @@ class Reducer:
                 unmasking=sealed.unmasking,
                 root_indexes=root_indexes if others else None,
                 remote_sums=tuple(sums for sums in remote_sums if sums.sources),
+                is_retry=is_retry,
             )
 
         # The workers may all have to read the model from one replica, or over one link.

@@ -21,6 +21,7 @@ class UnreachableVoterError(RequestError):
 
 class VoteMonitor:
     def __init__(self) -> None:
+        self.has_failed = False  # the last vote, possibly because of a wrong step
         self._failing_since = math.inf
 
     @contextlib.contextmanager
@@ -29,13 +30,17 @@ class VoteMonitor:
         failing_since, self._failing_since = self._failing_since, math.inf
         try:
             yield
-        except UnreachableVoterError as error:
+        except RequestError as error:
+            self.has_failed = True
+            if not isinstance(error, UnreachableVoterError):
+                raise
             self._failing_since = min(failing_since, now := get_monotonic_time())
             if now - self._failing_since > MAX_FAILURE_SECONDS:
                 raise LeadershipLostError(
                     f"{error.detail}; another replica may reach them"
                 ) from None
             raise
+        self.has_failed = False
 
 
 async def collect_votes(
