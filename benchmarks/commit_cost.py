@@ -41,6 +41,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--recent-versions", type=int, default=1)
+    parser.add_argument(
+        "--early-votes", action="store_true", help="otherwise an idle second site prevents them"
+    )
     return parser.parse_args()
 
 
@@ -127,9 +130,11 @@ def main() -> None:
             arguments.replicas,
             arguments.workers,
             partitionable=False,
-            planned_site_count=1,
+            planned_site_count=2,
         ) as cluster:
             paths[1].unlink()
+            if not arguments.early_votes:
+                cluster.enroll_site("idle")
             with Client(cluster.enroll_site("site")) as client:
                 run_rounds(arguments, cluster, client)
 

@@ -26,6 +26,7 @@ from tests.deterministic.store import STATE_STEP
 
 COMMIT_STEPS = [
     workers.FINALIZE.path,
+    workers.READ_RESULTS.path,
     workers.VERIFY_STEPS.path,
     replicas.VOTE.path,
     SYNC_STEP,

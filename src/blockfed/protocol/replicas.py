@@ -12,7 +12,7 @@ from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import ChunkIndexes, Routing, SequenceId
 from blockfed.protocol.versioning import PROTOCOL_VERSION, RELEASE
-from blockfed.protocol.workers import LastBatchIds, WorkerInfo
+from blockfed.protocol.workers import AccumulatorSource, LastBatchIds, WorkerInfo
 
 RECONCILE_TIMEOUT_SECONDS = 2  # without a reconcile, a worker then registers with every replica
 
@@ -42,6 +42,14 @@ class Vote(Record):
 
     # The replica's process, as registered in etcd. None: still copying; ask again.
     incarnation_id: str | None
+
+
+class CopyResults(Record):
+    """With `Feature.STREAMED_RESULTS`: a finalization has started. The reply precedes the copy."""
+
+    sequence_id: SequenceId  # of its `Finalize`
+    number: int  # of the candidate
+    sources: tuple[AccumulatorSource, ...]  # the chunks that a second worker will verify
 
 
 class ChainRequest(Record):
@@ -110,6 +118,9 @@ class ReplicaStatus(Record):
 _REPLICAS = {Role.REPLICA}
 
 VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=MAX_RECORD_BYTES)
+COPY_RESULTS = Call(
+    "/v1/replica/copy-results", _REPLICAS, CopyResults, Empty, max_request_bytes=MAX_RECORD_BYTES
+)
 READ_CHAIN = Call("/v1/replica/chain", _REPLICAS, ChainRequest, Chain)
 LIST_ANCESTORS = Call("/v1/replica/ancestors", _REPLICAS, ChainRequest, AncestorList)
 PROBE_WORKERS = Call(

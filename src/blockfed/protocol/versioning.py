@@ -29,6 +29,7 @@ class Feature(Enum):
     EARLY_SUMS = 6, "summing uploads before their batch"
     THRESHOLD_CONSENT = (6, "a site's minimum example threshold")
     VERIFIED_STEPS = (6, "a second worker's verification of steps")
+    STREAMED_RESULTS = (6, "the copy of steps during their finalization")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

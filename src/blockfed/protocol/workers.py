@@ -253,6 +253,20 @@ class FinalizeReply(Record):
     undecodable_blocks: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()  # their sums are invalid
 
 
+class ReadResults(Command):
+    """With `Feature.STREAMED_RESULTS`: what the `Finalize` with this sequence ID computes.
+
+    Each payload follows a frame with its `ResultHeader`. Results of earlier commands are omitted.
+    """
+
+    chunk_indexes: tuple[int, ...]
+
+
+class ResultHeader(Record):
+    digest: Digest  # of a chunk's new values or optimizer state
+    step: StoredStep | None  # the payload, which leads to them; None: they are the payload
+
+
 class NewStep(NamedTuple):
     chunk_index: int
     owner_index: int
@@ -317,6 +331,10 @@ VERIFY_STEPS = define_command("verify-steps", VerifySteps, ChunkIndexes)
 DISTRIBUTE = define_command("distribute", Distribute, Empty)
 MEASURE_AGREEMENT = define_command("agreement", MeasureAgreement, Cosines)
 PROBE_PEER = Call("/v1/worker/probe-peer", {Role.REPLICA}, ProbePeer, ProbeResult)
+# Served by workers, for replicas.
+READ_RESULTS = Download(
+    "/v1/results/get", {Role.REPLICA}, ReadResults, max_request_bytes=MAX_RECORD_BYTES
+)
 # Served by workers, for other workers.
 PING_WORKER = Call("/v1/probes/ping", {Role.WORKER}, Empty, Empty)
 RECEIVE_PROBE = Upload("/v1/probes/put", {Role.WORKER}, Empty, Empty)

@@ -97,7 +97,8 @@ class ChunkStore:
         replace_small_files({self._get_path(d): payload for d, payload in payloads.items()})
         self._record_files(payloads)
 
-    def write_pack(self, items: Sequence[PackItem], *, uses_reserve: bool = False) -> None:
+    def write_pack(self, items: Sequence[PackItem], *, uses_reserve: bool = False) -> str:
+        """Return the name of the new file."""
         file_name = secrets.token_hex(16) + PACK_SUFFIX
         content, extents = encode_pack(file_name, items)
         if not uses_reserve:
@@ -105,6 +106,7 @@ class ChunkStore:
         replace_file(self._get_path(file_name), content, keep_cached=False)
         with self._lock:
             self._index.add_pack(file_name, extents)
+        return file_name
 
     def sync_chunks(self) -> None:
         sync_directory(self.directory)

@@ -24,6 +24,7 @@ def is_small_chunk(size: int) -> bool:
 
 class ChunkWriter:
     def __init__(self, chunks: ChunkStore, uses_packs: bool, max_batch_count: int) -> None:
+        self.change_times: dict[str, int] = {}  # of the large chunks' files and the packs, by name
         self._chunks = chunks
         self._uses_packs = uses_packs
         self._max_batch_count = max_batch_count
@@ -56,7 +57,10 @@ class ChunkWriter:
                 self._start_large_jobs()
 
     async def add_item(self, item: PackItem) -> None:
-        """Put `item` into a pack, without a job. May raise the error of an earlier job."""
+        """Like `start_job`, for a payload that needs no further work."""
+        if not (item.link or is_small_chunk(len(item.content))):
+            await self.start_job(lambda: [item], len(item.content))
+            return
         self._items.append(item)
         self._item_bytes += len(item.content)
         if self._item_bytes >= PACK_BYTES:
@@ -110,6 +114,7 @@ class ChunkWriter:
                 items.append(item)
             else:
                 self._chunks.write_chunk(item.digest, item.content)
+                self.change_times |= self._chunks.read_change_times([item.digest])
         if items and not self._uses_packs:
             self._chunks.write_small_chunks({item.digest: item.content for item in items})
             return []
@@ -120,8 +125,11 @@ class ChunkWriter:
         return items
 
     async def _write_pack(self, items: list[PackItem]) -> None:
+        def write_pack() -> None:
+            self.change_times |= self._chunks.read_change_times([self._chunks.write_pack(items)])
+
         if items:
-            await asyncio.to_thread(self._chunks.write_pack, items)
+            await asyncio.to_thread(write_pack)
 
 
 @contextlib.asynccontextmanager

@@ -20,6 +20,7 @@ from blockfed.protocol.replicas import (
     AncestorList,
     Chain,
     ChainRequest,
+    CopyResults,
     ReplicaStatus,
     Vote,
     VoteRequest,
@@ -100,6 +101,7 @@ class Replica:
         self._is_caught_up = False
         self._alerts: dict[str, str] = {}  # by the activity that failed
         self._vote_job: _VoteJob | None = None
+        self._finalization_id = SequenceId(0, 0)  # of the newest `CopyResults`
         self._checked_vote_job: _VoteJob | None = None
         self._is_registered = False
         self._is_maintenance_due = False
@@ -144,6 +146,7 @@ class Replica:
         prober = self.coordinator.connection_prober
         router.record_backlog = prober.record_backlog
         router.add_call(endpoints.VOTE, self._handle_vote_request)
+        router.add_call(endpoints.COPY_RESULTS, self._start_result_copy)
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.LIST_ANCESTORS, self._list_ancestors)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
@@ -169,6 +172,7 @@ class Replica:
             )
         finally:
             await cancel_tasks([self._vote_job.task] if self._vote_job else [])
+            await self._version_store.cancel_result_copy()
 
     async def _follow_state(self) -> NoReturn:
         """Register this process, and only then read: every commit by an earlier vote is seen."""
@@ -336,6 +340,17 @@ class Replica:
             if self.history.get_digest(number) and await self.history.verify_record(number):
                 await self.history.compress_old_record(number)
             await asyncio.sleep(MIN_SCRUB_INTERVAL_SECONDS)
+
+    async def _start_result_copy(self, _: Peer, request: CopyResults) -> Empty:
+        """From another region, one stream for each worker would be slower than the vote's."""
+        vote_id = self._vote_job.sequence_id if self._vote_job else self._finalization_id
+        if request.sequence_id > max(vote_id, self._finalization_id):
+            self._finalization_id = request.sequence_id
+            sources = tuple(s for s in request.sources if s.worker.region == self.region)
+            await self._version_store.start_result_copy(
+                request.replace(sources=sources), self._network
+            )
+        return Empty()
 
     async def _handle_vote_request(self, _: Peer, request: VoteRequest) -> Vote:
         if self._vote_job and request.sequence_id < self._vote_job.sequence_id:

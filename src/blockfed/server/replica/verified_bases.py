@@ -3,7 +3,7 @@
 A vote stores a step over such a base without reading the base again. See journal/commit-path.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from blockfed.model.record import Digest
@@ -19,13 +19,19 @@ class _Verification(NamedTuple):
 class VerifiedBases:
     """Belongs to one round. Every method blocks, and several threads may call them."""
 
-    def __init__(self, chunks: ChunkStore, version_number: int) -> None:
+    def __init__(
+        self, chunks: ChunkStore, version_number: int, digests: Mapping[int, Digest]
+    ) -> None:
         self.version_number = version_number
+        self._digests = digests  # of the values of the version's large chunks, by index
         self._chunks = chunks
         self._verifications: dict[Digest, _Verification] = {}
 
     def has_digest(self, digest: Digest) -> bool:
         return digest in self._verifications
+
+    def has_large_chunk(self, index: int) -> bool:
+        return self._digests.get(index) in self._verifications
 
     def verify_chunks(self, digests: Iterable[Digest], check: DiskCheck) -> None:
         """Read `digests` from the disk. What is corrupt is removed, to be repaired."""

@@ -38,6 +38,7 @@ from blockfed.server.replica.chunk_writer import (
 )
 from blockfed.server.replica.pack_index import Chain
 from blockfed.server.replica.packs import Extent, PackItem, StepLink
+from blockfed.server.replica.result_copy import ResultCopy
 from blockfed.transport.download import ChunkDownloader
 
 
@@ -100,6 +101,19 @@ async def download_payloads(
         await downloader.download_chunks(sources, store_payload, use_replicas=use_replicas)
 
 
+class VoteInputs(NamedTuple):
+    """What the copy of a candidate may rely on."""
+
+    # A commit waits, so snapshots are deferred, and unverified revisions are read from the disk.
+    is_final: bool
+    verified_chains: Mapping[Digest, Chain]  # of the parent version, from `VerifiedBases`
+    verified_indexes: Container[int]  # as in `VoteRequest`
+    result_copy: ResultCopy | None
+
+
+NO_VOTE = VoteInputs(False, {}, (), None)
+
+
 @dataclass
 class _Rebuild:
     """A missing revision, and the steps that lead to it from a stored one."""
@@ -127,18 +141,40 @@ class VersionCopy:
     downloader: ChunkDownloader
     revisions: Collection[ChunkRevision]  # with distinct digests
     routing: Routing | None  # None: the peers send everything
-    # A commit waits, so snapshots are deferred, and the stored revisions are read from the disk.
-    is_final_vote: bool
-    verified_chains: Mapping[Digest, Chain]  # as in `VerifiedBases`
-    verified_indexes: Container[int]  # as in `VoteRequest`
-    _wrong_indexes: list[int] = field(default_factory=list, init=False)  # of chunks, by their step
+    vote: VoteInputs
     _check: DiskCheck = field(default_factory=DiskCheck, init=False)
     _intact_digests: set[Digest] = field(default_factory=set, init=False)
     _unreachable_sources: set[Address | None] = field(default_factory=set, init=False)
+    _wrong_indexes: list[int] = field(default_factory=list, init=False)  # of chunks, by their step
 
     async def store_revisions(self) -> None:
         """Return once this disk durably rebuilds every revision."""
-        plan = await asyncio.to_thread(self._plan_transfers)
+        if (result_copy := self.vote.result_copy) is None:
+            await self._store_revisions(self.revisions)
+            return
+
+        def select_expected() -> dict[Digest, ChunkRevision]:
+            return {
+                r.digest: r
+                for r in self.revisions
+                if r.chunk.index in result_copy.chunk_indexes
+                and (r.digest in result_copy.digests or not self.chunks.find_chain(r.digest))
+            }
+
+        async def store_expected() -> None:
+            synced_files = await result_copy.wait_for_files()
+            self._unreachable_sources |= result_copy.unreachable_sources
+            await self._store_revisions(expected.values(), synced_files)
+
+        expected = await asyncio.to_thread(select_expected)
+        others = [revision for revision in self.revisions if revision.digest not in expected]
+        await run_all([store_expected(), self._store_revisions(others)])
+
+    async def _store_revisions(
+        self, revisions: Collection[ChunkRevision], synced_files: Container[str] = ()
+    ) -> None:
+        """`synced_files` were written for this vote, so they are not read back."""
+        plan = await asyncio.to_thread(self._plan_transfers, revisions, synced_files)
         async with open_chunk_writer(self.chunks) as writer:
             await run_all(
                 [
@@ -155,16 +191,18 @@ class VersionCopy:
             async with open_chunk_writer(self.chunks) as writer:
                 await self._download_snapshots(writer, failed)
 
-    def _plan_transfers(self) -> _Plan:
+    def _plan_transfers(
+        self, revisions: Iterable[ChunkRevision], synced_files: Container[str]
+    ) -> _Plan:
         plan, missing = _Plan(), []
-        for revision in self.revisions:
-            if revision.digest in self.verified_chains:
+        for revision in revisions:
+            if revision.digest in self.vote.verified_chains or revision.digest in synced_files:
                 continue
             if step := self._select_verified_step(revision):
-                if extent := self._find_last_step(revision):
-                    plan.checks.append((revision, extent))
-                else:
+                if not (extent := self._find_last_step(revision)):
                     plan.rebuilds.append(_Rebuild(revision, [step], False, is_verified=True))
+                elif extent.file_name not in synced_files:
+                    plan.checks.append((revision, extent))
             elif self.chunks.find_chain(revision.digest):
                 plan.checks.append((revision, None))
             else:
@@ -174,18 +212,18 @@ class VersionCopy:
                 plan.rebuilds.append(rebuild)
             else:
                 plan.downloads.append(revision)
-        if not self.is_final_vote:
+        if not self.vote.is_final:
             plan.checks.clear()
         return plan
 
     def _select_verified_step(self, revision: ChunkRevision) -> StoredStep | None:
         """Return the last step of `revision`, if this replica may store it without a rebuild."""
-        if revision.chunk.index not in self.verified_indexes:
+        if revision.chunk.index not in self.vote.verified_indexes:
             return None
         steps = revision.steps[-1:]
-        if not select_chain(steps, revision.chunk.size, self.verified_chains.__contains__):
+        if not select_chain(steps, revision.chunk.size, self.vote.verified_chains.__contains__):
             return None
-        step_count = len(self.verified_chains[steps[0].base_digest])
+        step_count = len(self.vote.verified_chains[steps[0].base_digest])
         return None if revision.needs_snapshot_in_vote(step_count) else steps[0]
 
     def _plan_rebuild(self, revision: ChunkRevision, has_many_chunks: bool) -> _Rebuild | None:
@@ -196,7 +234,7 @@ class VersionCopy:
         if not (steps := select_chain(revision.steps, size, lambda d: bool(find_chain(d)))):
             return None
         step_count = len(find_chain(steps[0].base_digest)) - 1 + len(steps)
-        if self.is_final_vote:
+        if self.vote.is_final:
             writes_snapshot = revision.needs_snapshot_in_vote(step_count)
         else:
             writes_snapshot = revision.is_snapshot_due(step_count)
@@ -259,7 +297,7 @@ class VersionCopy:
             )
         except RequestError as error:
             if error.code is ErrorCode.UNREACHABLE:  # which must not cost a second timeout
-                self._unreachable_sources = {sources[digest] for digest in waiting}
+                self._unreachable_sources |= {sources[digest] for digest in waiting}
 
     def _rebuild_revision(self, rebuild: _Rebuild) -> Iterator[PackItem]:
         """Yield what to store, if the disk's base plus the received steps has the right digest."""

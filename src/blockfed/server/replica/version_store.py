@@ -21,19 +21,27 @@ from blockfed.model.manifest import StoredStep
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.replicas import CopyResults
+from blockfed.protocol.rpc import Address, Network
 from blockfed.protocol.sites import Routing
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.history import MissingRecordError
 from blockfed.server.replica.chunk_store import ChunkStore, DiskCheck
-from blockfed.server.replica.chunk_writer import SMALL_CHUNKS_PER_BATCH, open_chunk_writer
+from blockfed.server.replica.chunk_writer import (
+    SMALL_CHUNKS_PER_BATCH,
+    is_small_chunk,
+    open_chunk_writer,
+)
 from blockfed.server.replica.history import History
 from blockfed.server.replica.packs import PackItem
 from blockfed.server.replica.record_store import RecordStore
+from blockfed.server.replica.result_copy import ResultCopy
 from blockfed.server.replica.verified_bases import VerifiedBases
 from blockfed.server.replica.version_copy import (
+    NO_VOTE,
     ChunkRevision,
     VersionCopy,
+    VoteInputs,
     download_payloads,
     list_revisions,
 )
@@ -53,10 +61,13 @@ class _VersionContent:
     def __init__(self, layout: Layout, record: VersionRecord) -> None:
         layout = layout.select_extensions(record.manifest.extensions)
         self.chunk_digests = record.chunk_digests
+        self.large_digests: dict[int, Digest] = {}  # of the large chunks' values, by index
         self.lossy_steps: dict[Digest, int] = {}  # the index of each one's chunk
         self.exact_steps: dict[Digest, tuple[StoredStep, Digest]] = {}  # with its result's digest
         for index, stored in record.manifest.index_chunks(layout).items():
             result_digest = stored.digest
+            if not is_small_chunk(layout.chunks[index].size):
+                self.large_digests[index] = result_digest
             for step in reversed(stored.list_steps(layout.chunks[index])):
                 if step.encoding.is_exact:
                     self.exact_steps.setdefault(step.digest, (step, result_digest))
@@ -97,12 +108,33 @@ class VersionStore:
         # Each version whose due snapshots are written, and whether it was archived by then.
         self._snapshotted_versions: set[tuple[int, bool]] = set()
         self._compacted_number: int | None = None  # the latest version at the last compaction
-        self._bases = VerifiedBases(chunks, -1)
+        self._bases = VerifiedBases(chunks, -1, {})
+        self._result_copy: ResultCopy | None = None  # for the candidate that follows `_bases`
 
     async def reserve_chunks(self, digests: Collection[Digest]) -> None:
         """Keep `digests` for a limited time, although no version has them yet."""
         async with self._collection_lock:
             self._reservations |= dict.fromkeys(digests, get_monotonic_time() + RESERVATION_SECONDS)
+
+    async def start_result_copy(self, request: CopyResults, network: Network) -> None:
+        """Start to copy the new steps of the large chunks whose base is verified."""
+        previous, self._result_copy, bases = self._result_copy, None, self._bases
+        sources = [
+            source.replace(chunk_indexes=indexes)
+            for source in request.sources
+            if (indexes := tuple(filter(bases.has_large_chunk, source.chunk_indexes)))
+        ]
+        if sources and bases.version_number == request.number - 1:
+            self._result_copy = ResultCopy(
+                self._chunks, network, self._downloader.timeout, request.sequence_id, sources
+            )
+        if previous:
+            await previous.cancel_copy()
+
+    async def cancel_result_copy(self) -> None:
+        copy, self._result_copy = self._result_copy, None
+        if copy:
+            await copy.cancel_copy()
 
     async def store_candidate(
         self,
@@ -116,13 +148,13 @@ class VersionStore:
         content = _VersionContent(self._layout, record)
         async with self._collection_lock:
             self._candidates[record.manifest.number] = content
-        await self._copy_chunks(
-            record,
-            record.chunk_digests,
-            routing,
-            is_final_vote=not is_early,
-            verified_indexes=frozenset(verified_indexes),
-        )
+        bases, result_copy, chains = self._bases, self._result_copy, {}
+        if routing and bases.version_number == record.manifest.number - 1:
+            chains = await asyncio.to_thread(bases.select_unchanged_chains)
+        vote = VoteInputs(not is_early, chains, frozenset(verified_indexes), result_copy)
+        await self._copy_chunks(record, record.chunk_digests, routing, vote)
+        if self._result_copy is result_copy:  # a later vote reads its files back
+            self._result_copy = None
         if routing:  # no other replica may have the new steps that rebuilt no chunk here
             new_steps = content.lossy_steps.keys() - self._recent_lossy_steps
             await self._copy_steps(
@@ -223,7 +255,8 @@ class VersionStore:
         if (number := self._compacted_number) is None or number not in self._retained:
             return
         if self._bases.version_number != number:
-            self._bases = VerifiedBases(self._chunks, number)
+            self._bases = VerifiedBases(self._chunks, number, self._retained[number].large_digests)
+            await self.cancel_result_copy()
         bases, check = self._bases, DiskCheck()
         digests = sorted(
             itertools.filterfalse(bases.has_digest, self._retained[number].chunk_digests)
@@ -329,12 +362,15 @@ class VersionStore:
                 *self._protected_digests.values(),
                 *self._pinned_bases.values(),
             )
+            if self._result_copy and self._bases.version_number >= latest_number:
+                kept_digests |= self._result_copy.digests
             for content in self._candidates.values():
                 kept_digests.update(content.chunk_digests, content.lossy_steps)
             contents = (*self._retained.values(), *self._candidates.values())
             optional_digests = itertools.chain(
                 self._reservations.copy(),
                 self._repair_bases,
+                set(self._result_copy.digests if self._result_copy else ()),
                 *(content.lossy_steps for content in contents),
             )
             await asyncio.to_thread(self._chunks.remove_except, kept_digests, optional_digests)
@@ -344,25 +380,12 @@ class VersionStore:
         record: VersionRecord,
         digests: Container[Digest],
         routing: Routing | None,
-        *,
-        is_final_vote: bool = False,
-        verified_indexes: Container[int] = (),
+        vote: VoteInputs = NO_VOTE,
     ) -> None:
         """Make the chunks `digests` of `record` durable. Without `routing`, a peer sends them."""
         all_revisions = list_revisions(self._layout, record.manifest)
         revisions = {r.digest: r for r in all_revisions if r.digest in digests}.values()
-        chains = {}
-        if routing and (bases := self._bases).version_number == record.manifest.number - 1:
-            chains = await asyncio.to_thread(bases.select_unchanged_chains)
-        copy = VersionCopy(
-            self._chunks,
-            self._downloader,
-            revisions,
-            routing,
-            is_final_vote,
-            chains,
-            verified_indexes,
-        )
+        copy = VersionCopy(self._chunks, self._downloader, revisions, routing, vote)
         async with self._collection_lock:
             self._pinned_bases[id(copy)] = {s.base_digest for r in revisions for s in r.steps}
         try:

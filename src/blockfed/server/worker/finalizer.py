@@ -17,14 +17,12 @@ from blockfed.model.record import Digest, compute_digest
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import SequenceId
-from blockfed.protocol.workers import (
-    Finalize,
-    FinalizeReply,
-)
+from blockfed.protocol.workers import Finalize, FinalizeReply, ResultHeader
 from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.aggregators import Aggregator
 from blockfed.server.worker.cache import ChunkCache, DeferredChunk
 from blockfed.server.worker.reduction import reduce_sums
+from blockfed.server.worker.result_stream import ResultStream
 from blockfed.server.worker.shard import Shard
 
 
@@ -41,6 +39,7 @@ class Finalizer:
         self._layout = layout
         self._accumulators = accumulators
         self._cache = cache
+        self.stream = ResultStream()
         # By chunk index: every input, and the result, which is None if it is not finite.
         self._results: dict[int, tuple[object, _Result | None]] = {}
 
@@ -48,6 +47,12 @@ class Finalizer:
         self, command: Finalize, shard: Shard, aggregator: Aggregator
     ) -> FinalizeReply:
         """Compute the new chunks of the advancing blocks, and pin them beside the old ones."""
+        with self.stream.open_finalization(command.sequence_id):
+            return await self._finalize_chunks(command, shard, aggregator)
+
+    async def _finalize_chunks(
+        self, command: Finalize, shard: Shard, aggregator: Aggregator
+    ) -> FinalizeReply:
         root_indexes = set(shard.chunks if command.root_indexes is None else command.root_indexes)
         chunks = [
             chunk
@@ -79,6 +84,8 @@ class Finalizer:
                 if weighted_sum is not None:
                     result = self._compute_result(command, chunk, weighted_sum, payloads)
                     results[chunk.index] = inputs[chunk.index], result
+                    if result:
+                        self._stream_result(command, chunk.index, result)
                     await asyncio.sleep(0)
 
         missing_chunks = [chunk for chunk in chunks if chunk.index not in results]
@@ -101,6 +108,16 @@ class Finalizer:
             non_finite_blocks=tuple(sorted(non_finite_blocks)),
             undecodable_blocks=tuple(sorted(undecodable_blocks)),
         )
+
+    def _stream_result(self, command: Finalize, index: int, result: _Result) -> None:
+        stored = result.stored
+        headers = [ResultHeader(digest=digest, step=None) for digest in stored.optimizer_digests]
+        if stored.digest != command.owned_chunks[index].digest and stored.steps:
+            headers.append(ResultHeader(digest=stored.digest, step=stored.steps[-1]))
+        for header in headers:
+            content = result.payloads[header.step.digest if header.step else header.digest]
+            assert isinstance(content, memoryview)
+            self.stream.add_result(command.sequence_id, (index, header, content))
 
     def _compute_result(
         self,

@@ -102,6 +102,7 @@ class Worker:
         router.add_call(workers.DISTRIBUTE, self._distribute_chunks)
         router.add_call(workers.MEASURE_AGREEMENT, self._uploads.samples.measure_agreement)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, measure_ingress(self._store_backup))
+        router.add_download(workers.READ_RESULTS, self._read_results)
         router.add_download(workers.READ_PARTIAL_SUMS, self._read_partial_sums)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
         self._persistence_handlers = handlers = PersistenceHandlers(
@@ -277,6 +278,10 @@ class Worker:
     async def _finalize_chunks(self, _: Peer, command: workers.Finalize) -> workers.FinalizeReply:
         shard = self._state.get_shard(command)
         return await self._finalizer.finalize_chunks(command, shard, self._aggregator)
+
+    def _read_results(self, _: Peer, request: workers.ReadResults) -> AsyncIterator[Frame]:
+        self._state.fence_command(request)
+        return self._finalizer.stream.stream_frames(request)
 
     async def _verify_steps(self, _: Peer, command: workers.VerifySteps) -> ChunkIndexes:
         self._state.fence_command(command)

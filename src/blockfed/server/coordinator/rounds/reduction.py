@@ -1,16 +1,20 @@
 """Adds the groups' sums at each chunk's root, and hands the new chunks to the other groups."""
 
 import asyncio
+import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from typing import NoReturn
 
-from blockfed.concurrency import run_all
+from blockfed.concurrency import run_all, run_until_first
 from blockfed.model.ledger import HoldReason
 from blockfed.model.manifest import StoredChunk
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.sites import Routing
+from blockfed.protocol.replicas import COPY_RESULTS, CopyResults
+from blockfed.protocol.rpc import Address
+from blockfed.protocol.sites import Routing, SequenceId
 from blockfed.protocol.versioning import Feature
 from blockfed.protocol.workers import (
     DISTRIBUTE,
@@ -25,14 +29,20 @@ from blockfed.protocol.workers import (
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import BatchRecord
 from blockfed.server.coordinator.rounds.commit import Candidate, build_round_version
-from blockfed.server.coordinator.rounds.verification import Verification, plan_verifications
+from blockfed.server.coordinator.rounds.verification import (
+    Verification,
+    plan_verifications,
+    select_verifier,
+)
 from blockfed.server.coordinator.rules.reduction import select_roots
 from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
 from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.group import Assignment
 from blockfed.server.coordinator.workers.group_links import GroupLinks
+from blockfed.server.coordinator.workers.placement import Placement
 from blockfed.server.coordinator.workers.pool import RemoteTransferError
+from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
 DISTRIBUTE_TIMEOUT_SECONDS = 3
 
@@ -147,8 +157,11 @@ class Reducer:
         size = context.layout.size * len(assignments)
         try:
             with assignment.group.reassign_on_error():
-                return await assignment.group.send_commands(
-                    placement.workers, FINALIZE, build_command, bytes_per_worker=size
+                return await run_until_first(
+                    assignment.group.send_commands(
+                        placement.workers, FINALIZE, build_command, bytes_per_worker=size
+                    ),
+                    *([] if others else [_start_result_copies(context, placement, sequence_id)]),
                 )
         except RequestError as error:
             if isinstance(error, RemoteTransferError):
@@ -159,6 +172,28 @@ class Reducer:
             for other in others if error.code is ErrorCode.MISSING_STATE else ():
                 other.group.is_assignment_valid = False  # the missing sum may be that group's
             raise
+
+
+async def _start_result_copies(
+    context: LeaderContext, placement: Placement, sequence_id: SequenceId
+) -> NoReturn:
+    """Have the replicas read the results of a finalization as they appear. Nothing awaits that."""
+    sources = tuple(
+        AccumulatorSource(worker=worker, chunk_indexes=tuple(placement.shards[owner]))
+        for owner, worker in enumerate(placement.workers)
+        if select_verifier(context, placement, owner) is not None
+    )
+    number = context.state_store.round.number
+    request = CopyResults(sequence_id=sequence_id, number=number, sources=sources)
+
+    async def send_request(replica: Address) -> None:
+        with contextlib.suppress(RequestError):
+            await context.network.call(replica, COPY_RESULTS, request, CALL_TIMEOUT_SECONDS)
+
+    if sources and context.state_store.state.supports_feature(Feature.STREAMED_RESULTS):
+        await run_all(map(send_request, context.replicas))
+    while True:
+        await asyncio.Event().wait()
 
 
 def _locate_sums(source: Assignment, sealed: RoundSnapshot, indexes: Sequence[int]) -> RemoteSums:
