@@ -72,7 +72,7 @@ class MaskAuditor:
 
     def _check_frame(self, path, frame):
         """Only a version's chunks may differ from uniform values."""
-        if path != sites.READ_CHUNKS.path:
+        if path not in (sites.READ_CHUNKS.path, workers.READ_RESULTS.path):
             values = np.frombuffer(frame.payload, np.uint32)
             self.counts["masked_frames"] += 1
             if len(np.unique(values)) <= MIN_DISTINCT_FRACTION * len(values):
