@@ -7,6 +7,7 @@ from random import Random
 import pytest
 
 from blockfed.aggregation import optimizers
+from blockfed.codec.advance import advance_values
 from blockfed.model.config import EncodingConfig
 from blockfed.protocol.control import CHANGE_SETTINGS, SettingsChange
 from blockfed.site.updates.precision import PrecisionSelector
@@ -69,6 +70,10 @@ def test_masked_history_with_ternary_downloads_keeps_every_promise(seed):
 
 
 def test_checker_reports_a_lost_residual(monkeypatch):
-    monkeypatch.setattr(optimizers, "_compute_residual", lambda *_: None)
+    monkeypatch.setattr(
+        optimizers,
+        "advance_values",
+        lambda *inputs: advance_values(*inputs)._replace(residual=None),
+    )
 
     assert "the mean plus the residual" in str(run_ternary_schedule(0).failures)

@@ -7,7 +7,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from blockfed.codec.kernels import CODECS, Values, add_quotients, find_largest_magnitude
+from blockfed.codec.advance import StepInputs, advance_values
+from blockfed.codec.kernels import Values, add_quotients, find_largest_magnitude
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.config import BlockConfig
 from blockfed.model.dtypes import MAX_VALUES
@@ -15,7 +16,7 @@ from blockfed.model.layout import Chunk
 from blockfed.model.schema import TensorKind
 
 # The lengths differ, which identifies the state that a replaced optimizer has left.
-STATE_LENGTHS = {"nesterov": 1, "adam": 2}
+STATE_LENGTHS = {"none": 0, "nesterov": 1, "adam": 2}
 MAX_MEAN_ROUNDING_FACTOR = 1.001  # of a float32 sum of 10,000 terms
 
 
@@ -65,50 +66,38 @@ def _compute_step(
     step_encoding: Encoding | None,
     residual: Values | None,
 ) -> ChunkStep | None:
-    state: Sequence[Values] = ()
+    limit = MAX_VALUES[chunk.dtype]
     if chunk.kind is TensorKind.BUFFER:
-        result = add_quotients(None, accumulator, total_weight)._replace(squared_norm=0)
+        mean, _, _, largest = add_quotients(None, accumulator, total_weight)
         # Every term is within the dtype's range, so only rounding can take their mean beyond it.
-        limit = MAX_VALUES[chunk.dtype]
-        if limit < result.largest_magnitude <= limit * MAX_MEAN_ROUNDING_FACTOR:
-            values = result.values.clip(-limit, limit)
-            result = result._replace(values=values, largest_magnitude=limit)
-    else:
-        direction, divisor, factor = accumulator, total_weight, config.learning_rate
-        if config.optimizer != "none":
-            mean, divisor = add_quotients(None, accumulator, total_weight).values, 1
-            direction, state = _compute_direction(config, mean, optimizer_state)
-        codec = CODECS[step_encoding or chunk.step_encoding]
-        is_ternary = codec.encoding is Encoding.TERNARY
-        if is_ternary or residual is not None:
-            direction = add_quotients(residual, direction, divisor, factor).values
-            divisor = factor = 1
-        result = codec.apply_step(old_values, direction, divisor, factor)
-        residual = _compute_residual(direction, old_values, result.values) if is_ternary else None
-    is_finite = result.largest_magnitude <= MAX_VALUES[chunk.dtype] and all(
-        find_largest_magnitude(values) <= MAX_VALUES["F32"] for values in state
+        if not largest <= limit * MAX_MEAN_ROUNDING_FACTOR:
+            return None
+        return ChunkStep(
+            mean.clip(-limit, limit) if largest > limit else mean, (), 0, None, residual
+        )
+    inputs = StepInputs(old_values, accumulator, total_weight, config.learning_rate, residual)
+    state: Sequence[Values] = ()
+    old_state = optimizer_state if len(optimizer_state) == STATE_LENGTHS[config.optimizer] else ()
+    if config.optimizer == "nesterov":
+        inputs = inputs._replace(momentum=config.momentum, velocity=next(iter(old_state), None))
+    elif config.optimizer == "adam":
+        mean = add_quotients(None, accumulator, total_weight).values
+        direction, state = _compute_adam_direction(config, mean, old_state)
+        inputs = inputs._replace(total=direction, divisor=1)
+    step, velocity, largest_velocity, residual = advance_values(
+        inputs, step_encoding or chunk.step_encoding
     )
-    step = ChunkStep(result.values, state, result.squared_norm, result.payload, residual)
-    return step if is_finite else None
+    magnitudes = largest_velocity, *map(find_largest_magnitude, state)
+    if not (step.largest_magnitude <= limit and all(m <= MAX_VALUES["F32"] for m in magnitudes)):
+        return None
+    state = state if velocity is None else (velocity,)
+    return ChunkStep(step.values, state, step.squared_norm, step.payload, residual)
 
 
 @np.errstate(all="ignore")
-def _compute_residual(step: Values, old_values: Values, new_values: Values) -> Values | None:
-    """Return the part of `step` that `new_values` lack, including the rounding of their sum."""
-    residual = old_values - new_values
-    residual += step
-    return residual if residual[0] or residual.any() else None
-
-
-@np.errstate(all="ignore")
-def _compute_direction(
+def _compute_adam_direction(
     config: BlockConfig, delta: Values, state: Sequence[Values]
 ) -> tuple[NDArray[Any], Sequence[NDArray[Any]]]:
-    if len(state) != STATE_LENGTHS[config.optimizer]:
-        state = ()
-    if config.optimizer == "nesterov":
-        velocity = config.momentum * state[0] + delta if state else delta
-        return delta + config.momentum * velocity, (velocity,)
     first_beta, second_beta = config.adam_betas  # FedAdam, which has no bias correction
     old_first, old_second = state or (np.zeros_like(delta),) * 2
     first = first_beta * old_first + (1 - first_beta) * delta

@@ -284,6 +284,25 @@ MULTIVERSIONED static void quantize_values(Encoding encoding, char *payload, con
     else QUANTIZE(INT4)
 }
 
+INLINE void add_rounded_step(int encoding, float *output, const Float32 *base, const float *step,
+                             char *payload, Py_ssize_t value_count, Py_ssize_t start, int size) {
+    Float32 *scale = (Float32 *)payload + start / GROUP_SIZE;
+    char *elements = payload + get_offset(encoding, value_count, start);
+    quantize_group(encoding, scale, (int8_t *)elements, step, size);
+    const Group group = {elements, *scale};
+    if (encoding == INT4)
+        FOR_EACH_NIBBLE(group, size, output[index] = base[index] + (float)element * group.scale);
+    else
+        for (int i = 0; i < size; i++) output[i] = base[i] + decode_value(INT8, group, i);
+}
+
+#include "_advance.h"
+
+MULTIVERSIONED static void advance_values(int encoding, Advance *call) {
+    if (encoding == INT8) advance_groups(INT8, call);
+    else advance_groups(INT4, call);
+}
+
 /* Statistics for each position in a group. */
 typedef struct {
     float squares[GROUP_SIZE];
@@ -456,6 +475,19 @@ static PyObject *quantize(PyObject *module, PyObject *arguments) {
     return is_valid ? Py_NewRef(Py_None) : NULL;
 }
 
+static Py_ssize_t get_payload_size(int encoding, Py_ssize_t value_count) {
+    return get_offset(encoding, value_count, value_count);
+}
+
+static PyObject *advance(PyObject *module, PyObject *arguments) {
+    PyObject *call;
+    Encoding encoding;
+    if (!PyArg_ParseTuple(arguments, "O!O&", &PyTuple_Type, &call, parse_encoding, &encoding)) return NULL;
+    if (has_scales(encoding)) return run_advance(call, encoding, get_payload_size, advance_values);
+    PyErr_SetString(PyExc_ValueError, "encoding must be int8 or int4");
+    return NULL;
+}
+
 static PyObject *add_quotients(PyObject *module, PyObject *arguments) {
     Py_buffer output, values, base = {0};
     PyObject *base_object;
@@ -524,6 +556,7 @@ static PyMethodDef methods[] = {
     {"fold", fold, METH_VARARGS, NULL},
     {"compute_squared_norm", compute_squared_norm, METH_VARARGS, NULL},
     {"quantize", quantize, METH_VARARGS, NULL},
+    {"advance", advance, METH_VARARGS, NULL},
     {"add_quotients", add_quotients, METH_VARARGS, NULL},
     {"add_with_compensation", add_with_compensation, METH_VARARGS, NULL},
     {"add_rounded_products", add_rounded_products, METH_VARARGS, NULL},

@@ -3,6 +3,10 @@ from numpy.typing import NDArray
 
 from blockfed.model.codec import Encoding
 
+AdvanceCall = tuple[
+    NDArray[np.uint8], tuple[NDArray[np.float32] | None, ...], float, float, float
+]  # see _advance.h
+
 def fold(
     output: NDArray[np.float32],
     parent: NDArray[np.float32] | None,
@@ -14,6 +18,7 @@ def compute_squared_norm(payload: memoryview, value_count: int, encoding: Encodi
 def quantize(
     output: NDArray[np.uint8], values: NDArray[np.float32], encoding: Encoding, /
 ) -> None: ...
+def advance(call: AdvanceCall, encoding: Encoding, /) -> tuple[float, float, float]: ...
 def add_quotients(
     output: NDArray[np.float32],
     base: NDArray[np.float32] | None,

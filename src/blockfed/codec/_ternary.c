@@ -132,6 +132,18 @@ MULTIVERSIONED static void quantize_values(uint8_t *payload, const Float32 *valu
                                                values + start, has_gain, size))
 }
 
+INLINE void add_rounded_step(int encoding, float *output, const Float32 *base, const float *step,
+                             char *payload, Py_ssize_t value_count, Py_ssize_t start, int size) {
+    uint8_t *bytes = (uint8_t *)payload + get_offset(value_count, start);
+    quantize_group((Bits16 *)payload + start / GROUP_SIZE, bytes, step, 0, size);
+    const float scale = read_scale((const uint8_t *)payload, start);
+    FOR_EACH_CODE(bytes, size, output[index] = base[index] + (float)code * scale)
+}
+
+#include "_advance.h"
+
+MULTIVERSIONED static void advance_values(int encoding, Advance *call) { advance_groups(encoding, call); }
+
 #ifndef OMIT_PYTHON_INTERFACE /* the fuzz target includes this file */
 
 /* Returns 0 after setting an exception. */
@@ -189,7 +201,18 @@ static PyObject *quantize(PyObject *module, PyObject *arguments) {
     return is_valid ? Py_NewRef(Py_None) : NULL;
 }
 
+static Py_ssize_t get_payload_size(int encoding, Py_ssize_t value_count) {
+    return get_offset(value_count, value_count);
+}
+
+static PyObject *advance(PyObject *module, PyObject *arguments) {
+    PyObject *call;
+    if (!PyArg_ParseTuple(arguments, "O!", &PyTuple_Type, &call)) return NULL;
+    return run_advance(call, 0, get_payload_size, advance_values);
+}
+
 static PyMethodDef methods[] = {
+    {"advance", advance, METH_VARARGS, NULL},
     {"fold", fold, METH_VARARGS, NULL},
     {"compute_squared_norm", compute_squared_norm, METH_VARARGS, NULL},
     {"quantize", quantize, METH_VARARGS, NULL},

@@ -81,7 +81,12 @@ class Codec:
         payload = self.encode_step(add_quotients(None, direction, divisor, factor).values)
         values = fold_payloads(base, [(payload, 1)])
         squared_norm = compute_payload_squared_norm(payload)
-        return AppliedStep(values, payload, squared_norm, find_largest_magnitude(values))
+        step = AppliedStep(values, payload, squared_norm, find_largest_magnitude(values))
+        return self.compress_step(step, base)
+
+    def compress_step(self, step: AppliedStep, base: Values) -> AppliedStep:
+        """Return a lossy `step`, possibly with a smaller payload that gives the same values."""
+        return step
 
     def allocate_sum(self, parent: Values | None, payloads: Sequence[Payload]) -> Values:
         return np.empty(payloads[0].value_count, np.float32)
@@ -129,15 +134,12 @@ class _LosslessCodec(Codec):
 
 
 class _Int4Codec(Codec):
-    def apply_step(
-        self, base: Values, direction: Values, divisor: float = 1, factor: float = 1
-    ) -> AppliedStep:
-        """Prefer a smaller lossless step. That is no option for int8, which protocol 1 reads."""
-        result = super().apply_step(base, direction, divisor, factor)
-        if result.payload and _is_sparse(result.payload):
-            payload = _encode_difference(result.values, base, len(result.payload.content))
-            return result._replace(payload=payload or result.payload)
-        return result
+    def compress_step(self, step: AppliedStep, base: Values) -> AppliedStep:
+        """Prefer a smaller lossless step."""
+        if step.payload and _is_sparse(step.payload):
+            payload = _encode_difference(step.values, base, len(step.payload.content))
+            return step._replace(payload=payload or step.payload)
+        return step
 
 
 class _TernaryCodec(_Int4Codec):
