@@ -4,7 +4,7 @@ from collections import Counter
 
 from blockfed.server.coordinator.context import LeaderContext
 
-SHARD_COPY_COUNT = 10  # accumulators, their backups, versions, steps and a compaction
+SHARD_COPY_COUNT = 11  # accumulators, versions, the copies of both, steps and a compaction
 MEMORY_MARGIN = 1.1
 
 

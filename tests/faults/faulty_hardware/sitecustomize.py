@@ -1,0 +1,30 @@
+"""Gives the servers of test_commit_faults.py faulty hardware. Python imports it at their start.
+
+A disk does not report a changed file. A worker negates one step if it can delete the file that
+`WRONG_STEP_PATH` names, and writes the step's digest to that path with the suffix `.digest`.
+"""
+
+import os
+from pathlib import Path
+
+from blockfed.codec.kernels import decode_values, encode_values
+from blockfed.model.record import compute_digest
+from blockfed.server.replica.chunk_store import ChunkStore
+from blockfed.server.worker import finalizer
+
+advance_chunk, read_change_times = finalizer.advance_chunk, ChunkStore.read_change_times
+
+
+def advance_wrongly(*arguments):
+    step, path = advance_chunk(*arguments), Path(os.environ["WRONG_STEP_PATH"])
+    try:
+        path.unlink()
+    except FileNotFoundError:
+        return step
+    payload = encode_values(-decode_values(step.encoded_step), step.encoded_step.encoding)
+    path.with_suffix(".digest").write_text(compute_digest(payload.content))
+    return step._replace(encoded_step=payload)
+
+
+finalizer.advance_chunk = advance_wrongly
+ChunkStore.read_change_times = lambda *arguments: dict.fromkeys(read_change_times(*arguments), 0)
