@@ -130,7 +130,7 @@ spec:
       containers:
         - name: worker
           image: blockfed
-          # The defaults are shares of the whole machine, not of the pod.
+          # Without `limits`, the defaults would be shares of the whole machine.
           args: [worker, /volume/node, --processes=4, --staging-memory=1400MiB]
           # With several regions: env: [{name: BLOCKFED_REGION, value: eu}]
           securityContext: *restricted

@@ -41,13 +41,24 @@ def test_later_commits_do_not_prolong_the_wait():
     assert recovery.list_replica_faults(operator, ADDRESS) == []
 
 
-@pytest.mark.parametrize(("machine_mib", "alert_count"), [(0, 0), (800, 1), (1000, 0)])
-def test_processes_that_exceed_their_machines_memory_raise_an_alert(machine_mib, alert_count):
+@pytest.mark.parametrize(
+    ("second_host", "machine_mib", "alert_count"),
+    [
+        ("127.0.0.1", 0, 0),
+        ("127.0.0.1", 800, 1),
+        ("127.0.0.1", 1000, 0),
+        ("127.0.0.2", 800, 0),
+        ("127.0.0.2", 400, 2),
+    ],
+)
+def test_processes_that_exceed_their_machines_memory_raise_an_alert(
+    second_host, machine_mib, alert_count
+):
     workers = [
         WorkerInfo(
-            worker_id=name, address=ADDRESS, machine="m", memory_bytes=64 << 20, disk_bytes=0
+            worker_id=name, address=address, machine="m", memory_bytes=64 << 20, disk_bytes=0
         )
-        for name in "ab"
+        for name, address in {"a": ADDRESS, "b": ADDRESS.replace(host=second_host)}.items()
     ]
     report = SimpleNamespace(machine_memory_bytes=machine_mib << 20)
     placement = Placement(workers=workers, owners=(0, 1), backups=(None, None))

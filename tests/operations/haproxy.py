@@ -51,7 +51,7 @@ def unpack_packages(directory):
 
 
 @contextmanager
-def run_haproxy(config_path, port):
+def run_haproxy(config_path, port, host="127.0.0.1"):
     path, environment = find_haproxy()
     with subprocess.Popen(
         [path, "-db", "-f", config_path], env=os.environ | environment
@@ -60,7 +60,7 @@ def run_haproxy(config_path, port):
         def is_listening():
             assert process.poll() is None, "haproxy has exited"
             with socket.socket() as probe:
-                return probe.connect_ex(("127.0.0.1", port)) == 0
+                return probe.connect_ex((host, port)) == 0
 
         try:
             wait_until(is_listening)

@@ -19,9 +19,9 @@ from blockfed.model.config import SecureAggregationConfig
 from blockfed.model.record import describe_validation_error
 from blockfed.operator.masks import SERVICE_FILE_NAME, MaskAdministrator, MaskServiceInfo
 from blockfed.protocol.mask_administration import MAX_WEIGHT_LIMIT, MaskSite, ReleaseRules
+from blockfed.resources import count_cores
 from blockfed.server.cluster.mask_node import run_mask_node
 from blockfed.server.cluster.mask_service import initialize_mask_service
-from blockfed.server.cluster.worker_node import count_cores
 from blockfed.server.deployment import nodes
 from blockfed.server.monitoring.logs import configure_logging
 from blockfed.site.privacy.mask_setup import parse_public_key

@@ -19,7 +19,7 @@ from blockfed.cli.options import (
 from blockfed.errors import ConfigurationError
 from blockfed.server.cluster.process import NodeProcess, supervise_processes
 from blockfed.server.cluster.replica_node import run_replica
-from blockfed.server.cluster.worker_node import count_cores, run_workers
+from blockfed.server.cluster.worker_node import choose_process_count, run_workers
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.nodes import get_listen_host
 from blockfed.server.monitoring.logs import configure_logging
@@ -51,7 +51,7 @@ def start_cluster(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     workers: Annotated[
         int, typer.Option(min=1, help="Worker processes for each worker directory.")
-    ] = min(count_cores(), MAX_LOCAL_WORKER_COUNT),
+    ] = min(choose_process_count(), MAX_LOCAL_WORKER_COUNT),
     regions: LocalRegionsOption = None,
     staging_memory: StagingOption = None,
     staging_disk: StagingOption = None,

@@ -27,7 +27,7 @@ from blockfed.protocol.rpc import Role
 from blockfed.security.revocation import list_previous_ids
 from blockfed.server.cluster import expansion
 from blockfed.server.deployment import nodes
-from blockfed.server.deployment.gateway import render_haproxy_config
+from blockfed.server.deployment.gateway import read_search_domains, render_haproxy_config
 from blockfed.server.deployment.nodes import get_listen_host
 from blockfed.storage.files import write_file_durably
 from blockfed.storage.records import write_record
@@ -144,6 +144,10 @@ def configure_gateway(
         int | None,
         typer.Option(min=1, help="The processes of each worker that has no process_count."),
     ] = None,
+    search_domain: Annotated[
+        list[str] | None,
+        typer.Option(help="Completes the nodes' names. Repeatable. Default: this machine's."),
+    ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
 ) -> None:
     """Write an HAProxy configuration for one public port, and use that port in new tokens."""
@@ -161,7 +165,9 @@ def configure_gateway(
                 "one port for each core; a higher count would expose its machine's other services"
             )
         port_counts[config.address] = port_count
-    config_text = render_haproxy_config(port_counts, bind or f"{get_listen_host(host)}:{port}")
+    bind = bind or f"{get_listen_host(host)}:{port}"
+    domains = search_domain or read_search_domains()
+    config_text = render_haproxy_config(port_counts, bind, search_domains=domains)
     write_file_durably(path := directory / GATEWAY_CONFIG_FILE_NAME, config_text.encode())
     write_record(directory / GATEWAY_FILE_NAME, Gateway(host=host, port=port))
     print(f"Run `haproxy -f {path}` on {host}. New tokens connect to port {port} there.")

@@ -15,7 +15,7 @@ from blockfed.demo.federation import Federation
 from blockfed.demo.generator import FULL_SITE_COUNT
 from blockfed.demo.in_memory import InMemoryServer, train_in_memory
 from blockfed.demo.on_cluster import RoundResult, train_on_cluster
-from blockfed.server.cluster.worker_node import count_cores
+from blockfed.resources import count_cores, limit_available_bytes
 
 SITES_PER_CORE = 50
 MAX_PROCESS_COUNT = 12  # beyond this, the coordinator limits the round rate
@@ -81,7 +81,8 @@ def choose_site_count() -> int:
 
 def choose_process_count(site_count: int) -> int:
     """Return how many site processes fit the machine, leaving cores for the cluster and FedAvg."""
-    memory_limit = (psutil.virtual_memory().available - FIXED_MEMORY_BYTES) // PROCESS_MEMORY_BYTES
+    available_bytes = limit_available_bytes(psutil.virtual_memory().available)
+    memory_limit = (available_bytes - FIXED_MEMORY_BYTES) // PROCESS_MEMORY_BYTES
     return max(1, min(MAX_PROCESS_COUNT, count_cores() // 2, memory_limit, site_count // 25))
 
 

@@ -1,10 +1,11 @@
 """Defaults that fit this machine."""
 
 import math
-import os
 from collections.abc import Sequence
 
 import psutil
+
+from blockfed.resources import count_cores, limit_available_bytes
 
 ROUND_BYTES_PER_PROCESS = 256 << 20  # below this, a process costs more to start than it saves
 MIN_STAGING_MEMORY_BYTES = 64 << 20
@@ -20,12 +21,13 @@ def choose_process_count(
     """Return one process per core in `cores`, or else per core of a fraction of the machine."""
     if cores:
         return len(cores)
-    core_count = max(1, int(len(os.sched_getaffinity(0)) * machine_fraction))
+    core_count = max(1, int(count_cores() * machine_fraction))
     return min(core_count, max(2, math.ceil(round_bytes / ROUND_BYTES_PER_PROCESS)))
 
 
 def choose_staging_memory_bytes(round_bytes: int, site_count: int, worker_count: int) -> int:
     """Return the budget per worker: a share of the available memory, or what is useful."""
     useful_bytes = round_bytes * min(2, MAX_STAGED_UPDATE_COUNT / site_count)
-    total_bytes = min(psutil.virtual_memory().available * STAGING_MEMORY_FRACTION, useful_bytes)
+    available_bytes = limit_available_bytes(psutil.virtual_memory().available)
+    total_bytes = min(available_bytes * STAGING_MEMORY_FRACTION, useful_bytes)
     return max(MIN_STAGING_MEMORY_BYTES, int(total_bytes / worker_count))

@@ -30,6 +30,7 @@ LONG_ROUND_TRIP_SECONDS = 0.005  # above it, a path leaves the datacenter
 SHORT_PATH_ALGORITHMS = (b"cubic", b"reno")
 LONG_PATH_ALGORITHM = b"bbr"  # CUBIC takes a link's random loss for congestion
 MAX_REMEMBERED_HOSTS = 1 << 16
+ALL_ADDRESSES = "::"  # of both families, or of IPv4 on a system without IPv6
 
 # From Linux's linux/tcp.h.
 TCP_CA_NAME_MAX = 16
@@ -54,6 +55,28 @@ def _close_inherited_sockets() -> None:
 
 
 os.register_at_fork(after_in_child=_close_inherited_sockets)
+
+
+def resolve_listen_address(host: str) -> str:
+    """Return the IP address to bind for `host`, preferably one of IPv4. It blocks."""
+    if host == ALL_ADDRESSES and not socket.has_dualstack_ipv6():
+        return "0.0.0.0"
+    return str(min(socket.getaddrinfo(host or "0.0.0.0", None))[4][0])
+
+
+def create_listener(host: str, port: int, backlog: int) -> socket.socket:
+    is_ipv6 = ":" in (address := resolve_listen_address(host))
+    return socket.create_server(
+        (address, port),
+        family=socket.AF_INET6 if is_ipv6 else socket.AF_INET,
+        backlog=backlog,
+        dualstack_ipv6=address == ALL_ADDRESSES,
+    )
+
+
+def remove_ipv4_mapping(address: str) -> str:
+    """Return the IPv4 address that a listener on `ALL_ADDRESSES` shows as one of IPv6."""
+    return address.removeprefix("::ffff:") if "." in address else address
 
 
 def select_congestion_control(connection: socket.socket) -> None:
@@ -135,7 +158,7 @@ def _has_long_path(connection: socket.socket) -> bool:
     """One short round trip to a host outweighs later ones, which a full queue may lengthen."""
     if not (statistics := read_tcp_statistics(connection)):
         return False
-    host = connection.getpeername()[0]
+    host = remove_ipv4_mapping(connection.getpeername()[0])
     if statistics.round_trip_seconds > LONG_ROUND_TRIP_SECONDS:
         return host not in _short_path_hosts
     if len(_short_path_hosts) < MAX_REMEMBERED_HOSTS:

@@ -14,7 +14,7 @@ from blockfed.protocol.activity import GET_SITE_ACTIVITY, SiteActivity
 from blockfed.protocol.operators import CLOSE_ROUND, GET_LATEST, ClusterStatus, VersionNumber
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.sites import UpdateState
-from blockfed.server.cluster.worker_node import count_cores
+from blockfed.resources import count_cores
 from blockfed.site.code.job import JobOptions, JobProcess
 from blockfed.site.code.store import CodeStore
 from blockfed.trial.masks import LocalOperator

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from functools import partial
@@ -10,6 +9,7 @@ from pathlib import Path
 
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.announcements import CONFIRM_RETIREMENT, GET_MASK_CERTIFICATES, Announcement
+from blockfed.resources import count_cores
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.security.self_renewals import keep_reporting_renewals, store_renewal
 from blockfed.server.cluster.data_directory import REPLICA_LOCK_FILE_NAME, hold_lock
@@ -40,7 +40,7 @@ from blockfed.transport.runtime import tune_process
 from blockfed.transport.tls import Credentials
 
 # Most of them wait for the disk. The default on 2 cores is 6, of which a vote's read-back takes 4.
-DISK_THREAD_COUNT = min((os.cpu_count() or 1) + 12, 32)
+DISK_THREAD_COUNT = min(count_cores() + 12, 32)
 
 logger = logging.getLogger(__name__)
 

@@ -9,14 +9,13 @@ import time
 from functools import partial
 from pathlib import Path
 
-import psutil
-
 from blockfed.codec.kernels import IS_NATIVE
 from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.announcements import GET_ANNOUNCEMENT
 from blockfed.protocol.rpc import Empty
 from blockfed.protocol.workers import WorkerInfo
+from blockfed.resources import count_cores, read_machine_memory_bytes, read_memory_bytes
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.server.cluster.data_directory import WORKER_LOCK_FILE_NAME, hold_lock
 from blockfed.server.cluster.keys import follow_authorities
@@ -40,19 +39,20 @@ DEFAULT_DISK_FRACTION = 0.4  # of the free space, which a replica may share
 FOREIGN_MEMORY_FRACTION = 0.2  # of the staging memory, for chunks of slower workers
 RESIDENT_UPDATE_COUNT = 2  # bounds the staging memory that a small model occupies from the start
 DRAIN_TIMEOUT_SECONDS = 30
+MIN_PROCESS_MEMORY_BYTES = 512 << 20  # an idle process takes about 110 MiB
 
 logger = logging.getLogger(__name__)
 
 
-def count_cores() -> int:
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+def choose_process_count() -> int:
+    return max(min(count_cores(), read_memory_bytes() // MIN_PROCESS_MEMORY_BYTES), 1)
 
 
 def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | None = None) -> None:
     """Run until SIGTERM or SIGINT, then hand the chunks to the other workers."""
     federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
-    process_count = config.process_count or count_cores()
+    process_count = config.process_count or choose_process_count()
     memory_bytes, disk_bytes = resolve_staging_budgets(
         federation, config, process_count, data_directory
     )
@@ -101,8 +101,10 @@ def resolve_staging_budgets(
     update_bytes = _compute_update_bytes(federation)
     memory_bytes, disk_bytes = config.staging_memory_bytes, config.staging_disk_bytes
     if memory_bytes is None:
-        share_count = max(process_count, os.cpu_count() or 1)
-        memory_bytes = int(psutil.virtual_memory().total * DEFAULT_MEMORY_FRACTION / share_count)
+        # Without a memory limit, other processes share the memory as they share the cores.
+        is_limited = (total_bytes := read_memory_bytes()) < read_machine_memory_bytes()
+        share_count = max(process_count, count_cores() if is_limited else os.cpu_count() or 1)
+        memory_bytes = int(total_bytes * DEFAULT_MEMORY_FRACTION / share_count)
     if disk_bytes is None:
         disk_share = shutil.disk_usage(directory).free * DEFAULT_DISK_FRACTION / process_count
         disk_bytes = max(int(disk_share), update_bytes - memory_bytes)
@@ -137,7 +139,7 @@ async def _serve_worker(
             time.process_time,
             foreign_bytes,
         )
-        worker.machine_memory_bytes = psutil.virtual_memory().total
+        worker.machine_memory_bytes = read_memory_bytes()
         network.revoked_servers.check_peer = worker.router.check_peer
         monitor_worker(worker, credentials)
         leader, directory = LeaderClient(network, config.replicas), credentials.directory

@@ -13,6 +13,7 @@ from blockfed.model.record import OMIT_IF_NONE, Count, Name, PositiveCount, Posi
 from blockfed.protocol.mask_administration import ReleaseRules
 from blockfed.protocol.rpc import Address
 from blockfed.server.metadata.peers import MemberSpec
+from blockfed.transport.sockets import ALL_ADDRESSES
 
 ETCD_AUTHORITY_DIRECTORY_NAME = "etcd-authority"
 
@@ -73,5 +74,5 @@ def get_listen_host(host: str) -> str:
     try:
         address = ipaddress.ip_address("127.0.0.1" if host == "localhost" else host)
     except ValueError:
-        return "0.0.0.0"
+        return ALL_ADDRESSES
     return str(address if address.is_loopback else type(address)(0))

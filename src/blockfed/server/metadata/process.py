@@ -15,6 +15,7 @@ from pathlib import Path
 from yarl import URL
 
 from blockfed.concurrency import run_all
+from blockfed.resources import count_cores
 from blockfed.server.metadata.binary import EtcdBinaryError, EtcdVersion, can_diverge, parse_version
 from blockfed.server.metadata.maintenance import compute_quota_bytes
 from blockfed.server.metadata.output import (
@@ -26,6 +27,7 @@ from blockfed.server.metadata.output import (
 )
 from blockfed.server.metadata.wal import is_initial_segment
 from blockfed.storage.files import sync_directory
+from blockfed.transport.sockets import resolve_listen_address
 from blockfed.transport.tls import CA_FILE_NAME, CREDENTIAL_FILE_NAME
 
 logger = logging.getLogger(__name__)
@@ -152,8 +154,7 @@ class EtcdLauncher:
         self, cluster: InitialCluster, version: EtcdVersion
     ) -> dict[str, object]:
         # etcd listens on IP addresses only.
-        addresses = await asyncio.get_running_loop().getaddrinfo(self.listen_host, None)
-        listen_address = str(min(addresses)[4][0])  # IPv4 sorts first
+        listen_address = await asyncio.to_thread(resolve_listen_address, self.listen_host)
         credential_path = self.credentials_directory / CREDENTIAL_FILE_NAME
         tls_flags = {
             "cert-file": credential_path,
@@ -230,8 +231,11 @@ class EtcdProcess:
 
 
 def _build_environment() -> dict[str, str]:
-    """etcd reads ETCD_* variables as flags, and would send peer traffic through HTTPS_PROXY."""
-    return {
+    """etcd reads ETCD_* variables as flags, and would send peer traffic through HTTPS_PROXY.
+
+    Go before 1.25 would run a thread on each of the host's cores, whatever the CPU quota.
+    """
+    return {"GOMAXPROCS": str(max(count_cores(), 2))} | {
         name: value
         for name, value in os.environ.items()
         if not name.startswith("ETCD_") and name.upper() != "HTTPS_PROXY"

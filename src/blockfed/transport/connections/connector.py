@@ -2,18 +2,23 @@
 
 import asyncio
 import base64
+import contextlib
 import errno
 import socket
 import urllib.request
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 from urllib.parse import SplitResult, unquote, urlsplit
 
 import aiohappyeyeballs
 import h11
 
+from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
 from blockfed.transport.connections.no_proxy import is_excluded_from_proxy
+from blockfed.transport.connections.resolver import get_resolver, resolve_host
 from blockfed.transport.connections.session_factory import create_session
 from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.sockets import (
@@ -29,6 +34,8 @@ from blockfed.transport.tls import (
 )
 
 MAX_PROXY_REPLY_BYTES = 16 << 10
+
+Result = TypeVar("Result")
 
 
 class ProxyError(OSError):
@@ -59,7 +66,10 @@ def select_proxy(proxy: SplitResult | None, host: str, port: int) -> SplitResult
 
 
 async def open_connection(host: str, port: int, proxy: SplitResult | None) -> socket.socket:
-    return await (_open_tunnel(proxy, host, port) if proxy else _open_socket(host, port))
+    async def return_socket(connection: socket.socket) -> socket.socket:
+        return connection
+
+    return await _try_addresses(host, port, proxy, None, return_socket)
 
 
 async def open_stream(
@@ -74,44 +84,91 @@ async def open_stream(
     label = f"{address} via gateway {host}:{port}" if gateway else str(address)
     if proxy := select_proxy(proxy, host, port):
         label += f" via proxy {proxy.hostname}"
+
+    async def start_tls(connection: socket.socket) -> TlsStream:
+        session = create_session(credentials.context, get_server_name(address))
+        if credentials.peer.role is not Role.SITE:
+            session.request_priority()
+        stream = TlsStream(connection, session, label, timeout)
+        try:
+            await stream.perform_handshake()
+            check_server_certificate(certificate := session.get_peer_certificate(), address.node)
+            stream.server = parse_subject(certificate.subject)
+        except BaseException as error:
+            stream.close()
+            if isinstance(error, ValueError):
+                raise RequestError(ErrorCode.UNREACHABLE, f"{label}: {error}") from None
+            raise
+        return stream
+
     try:
-        async with asyncio.timeout(timeout):
-            connection = await open_connection(host, port, proxy)
+        return await _try_addresses(host, port, proxy, timeout, start_tls)
     except TimeoutError:
-        detail = f"{label}: cannot connect: no progress for {timeout:g} s"
+        name = str(proxy.hostname) if proxy else host
+        cause = f"no DNS answer on {name}" if get_resolver(name).is_pending else "no progress"
+        detail = f"{label}: cannot connect: {cause} for {timeout:g} s"
         raise RequestTimeoutError(ErrorCode.UNREACHABLE, detail) from None
     except (OSError, UnicodeError) as error:
         if getattr(error, "errno", None) == errno.ECONNREFUSED:
             detail = f"{label}: connection refused"
             raise RequestError(ErrorCode.CONNECTION_REFUSED, detail) from None
         raise RequestError(ErrorCode.UNREACHABLE, f"{label}: cannot connect: {error}") from None
-    session = create_session(credentials.context, get_server_name(address))
-    if credentials.peer.role is not Role.SITE:
-        session.request_priority()
-    stream = TlsStream(connection, session, label, timeout)
+
+
+async def _try_addresses(
+    host: str,
+    port: int,
+    proxy: SplitResult | None,
+    timeout: float | None,
+    verify: Callable[[socket.socket], Awaitable[Result]],
+) -> Result:
+    """Connect, and return the result of `verify`, which owns the socket and its own timeout.
+
+    An address counts as working only once `verify` has returned. If it fails after the TCP
+    handshake, the next one is tried, and the first error is raised in the end. A silent address
+    uses up `timeout`, so the next connection starts with another one.
+    """
+    name, first_port = (str(proxy.hostname), proxy.port or 80) if proxy else (host, port)
+    deadline = None if timeout is None else get_monotonic_time() + timeout
+    async with asyncio.timeout_at(deadline):
+        candidates = await resolve_host(name, first_port)
+    resolver = get_resolver(name) if len(candidates) > 1 else None
+    errors: list[Exception] = []
     try:
-        await stream.perform_handshake()
-        check_server_certificate(certificate := session.get_peer_certificate(), address.node)
-        stream.server = parse_subject(certificate.subject)
-    except BaseException as error:
-        stream.close()
-        if isinstance(error, ValueError):
-            raise RequestError(ErrorCode.UNREACHABLE, f"{label}: {error}") from None
-        raise
-    return stream
+        while True:
+            ip_address = None
+            try:
+                async with asyncio.timeout_at(deadline):
+                    connection = await aiohappyeyeballs.start_connection(
+                        candidates, happy_eyeballs_delay=0.25, socket_factory=_create_socket
+                    )
+                    ip_address = _get_peer_address(connection) or candidates[0][4][0]
+                    if proxy:
+                        await _open_tunnel(connection, proxy, host, port)
+                result = await verify(connection)
+            except (TimeoutError, RequestTimeoutError, asyncio.CancelledError):
+                if resolver and ip_address:
+                    resolver.defer_address(ip_address)
+                raise
+            except (OSError, RequestError) as error:
+                errors.append(error)
+                others = [x for x in candidates if ip_address and x[4][0] != ip_address]
+                if not 0 < len(others) < len(candidates):
+                    raise errors[0] from None
+                candidates = others
+            else:
+                if resolver:
+                    resolver.prefer_address(ip_address)
+                return result
+    finally:
+        errors.clear()  # their tracebacks would keep this frame in a cycle
 
 
-async def _open_socket(host: str, port: int) -> socket.socket:
-    try:  # a numeric address needs no resolver thread
-        candidates = socket.getaddrinfo(
-            host, port, type=socket.SOCK_STREAM, flags=socket.AI_NUMERICHOST
-        )
-    except socket.gaierror:
-        loop = asyncio.get_running_loop()
-        candidates = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    return await aiohappyeyeballs.start_connection(
-        candidates, happy_eyeballs_delay=0.25, socket_factory=_create_socket
-    )
+def _get_peer_address(connection: socket.socket) -> str | None:
+    """Return None if the peer has already reset `connection`."""
+    with contextlib.suppress(OSError):
+        return str(connection.getpeername()[0])
+    return None
 
 
 def _create_socket(candidate: aiohappyeyeballs.AddrInfoType) -> socket.socket:
@@ -121,19 +178,19 @@ def _create_socket(candidate: aiohappyeyeballs.AddrInfoType) -> socket.socket:
     return connection
 
 
-async def _open_tunnel(proxy: SplitResult, host: str, port: int) -> socket.socket:
-    target = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
-    headers = [("Host", target)]
-    if proxy.username:
-        secret = f"{unquote(proxy.username)}:{unquote(proxy.password or '')}".encode()
-        headers.append(("Proxy-Authorization", f"Basic {base64.b64encode(secret).decode()}"))
-    parser = h11.Connection(h11.CLIENT, max_incomplete_event_size=MAX_PROXY_REPLY_BYTES)
+async def _open_tunnel(connection: socket.socket, proxy: SplitResult, host: str, port: int) -> None:
+    """Send CONNECT on `connection`, and close it unless the proxy opens the tunnel."""
     try:
-        head = parser.send(h11.Request(method="CONNECT", target=target, headers=headers))
-    except h11.LocalProtocolError:
-        raise OSError(f"invalid host {host!r}") from None
-    connection = await _open_socket(str(proxy.hostname), proxy.port or 80)
-    try:
+        target = f"[{host}]:{port}" if ":" in host else f"{host.encode('idna').decode()}:{port}"
+        headers = [("Host", target)]
+        if proxy.username:
+            secret = f"{unquote(proxy.username)}:{unquote(proxy.password or '')}".encode()
+            headers.append(("Proxy-Authorization", f"Basic {base64.b64encode(secret).decode()}"))
+        parser = h11.Connection(h11.CLIENT, max_incomplete_event_size=MAX_PROXY_REPLY_BYTES)
+        try:
+            head = parser.send(h11.Request(method="CONNECT", target=target, headers=headers))
+        except h11.LocalProtocolError:
+            raise OSError(f"invalid host {host!r}") from None
         connection.sendall(head, SEND_FLAGS)  # it fits in the empty buffer
         response = await _read_proxy_response(connection, parser)
         if response.status_code >= 300:
@@ -141,7 +198,6 @@ async def _open_tunnel(proxy: SplitResult, host: str, port: int) -> socket.socke
     except BaseException:
         connection.close()
         raise
-    return connection
 
 
 async def _read_proxy_response(connection: socket.socket, parser: h11.Connection) -> h11.Response:

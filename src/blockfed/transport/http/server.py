@@ -19,7 +19,12 @@ from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.file_limit import FileLimit
 from blockfed.transport.http.request_handler import RequestHandler, refuse_connection
 from blockfed.transport.http.site_connections import SiteConnections
-from blockfed.transport.sockets import close_in_forked_children, select_congestion_control
+from blockfed.transport.sockets import (
+    close_in_forked_children,
+    create_listener,
+    remove_ipv4_mapping,
+    select_congestion_control,
+)
 from blockfed.transport.tls import Credentials, identify_caller
 
 logger = logging.getLogger(__name__)
@@ -47,9 +52,8 @@ async def serve_router(
     file_limit: FileLimit | None = None,
 ) -> AsyncIterator[int]:
     """Serve `router` and yield the bound port. Leaving the context cancels running handlers."""
-    family = socket.AF_INET6 if ":" in host else socket.AF_INET
     try:
-        listener = socket.create_server((host, port), family=family, backlog=LISTEN_BACKLOG)
+        listener = create_listener(host, port, LISTEN_BACKLOG)
     except OSError as error:
         raise ConfigurationError(f"cannot listen on {host}:{port}: {error.strerror}") from error
     with listener:
@@ -112,6 +116,7 @@ class _Server:
                 logger.error("cannot accept a connection: %s", error)
                 self._pause_accepting(ACCEPT_RETRY_SECONDS)
                 return
+            host = remove_ipv4_mapping(host)
             close_in_forked_children(connection)
             session = create_session(self._credentials.context, server_name=None)
             stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
