@@ -9,6 +9,8 @@ import os
 import time
 from pathlib import Path
 
+from upload_variants import install_variants
+
 from blockfed.protocol.sites import SubmitRequest, UpdateState
 from blockfed.transport.http.client import HttpNetwork
 
@@ -115,5 +117,7 @@ install_network_hooks()
 if "replica" in ARGUMENTS:
     install_state_hook("record_batch")
     install_state_hook("commit_version")
+    if variants := os.environ.get("UPLOAD_VARIANTS"):
+        install_variants(variants.split(","))
 elif "simulate" in ARGUMENTS:
     install_driver_hook()

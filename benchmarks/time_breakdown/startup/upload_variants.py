@@ -1,8 +1,8 @@
 """Switches the parts of the upload pipeline on and off by round, to time each one in one cluster.
 
-Start the replicas with this directory in PYTHONPATH, and with variants that the rounds use in turn:
+Start traced replicas with the variants that the rounds use in turn:
 
-    UPLOAD_VARIANTS=all,none,batch+hold,all-window
+    UPLOAD_VARIANTS=all,none,batch+hold,all-window python -m benchmarks.testbed --trace
 
 A variant is `all`, `none`, parts joined by `+`, or `all` and the parts to omit joined by `-`.
 After each round, the leader writes a line with `upload variant` to its standard error. It has the
@@ -64,7 +64,3 @@ def install_variants(names):
         return build_schedule(context)
 
     LeaderContext.build_schedule, UpdateTable._apply_upload_event = select_variant, record_event
-
-
-if "UPLOAD_VARIANTS" in os.environ:
-    install_variants(os.environ["UPLOAD_VARIANTS"].split(","))
