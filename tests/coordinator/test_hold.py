@@ -8,6 +8,7 @@ from blockfed.protocol.workers import WorkerReport
 from blockfed.server.coordinator.rules.hold import BurstHold
 from blockfed.server.coordinator.rules.uploads import MAX_BATCH_UPDATES, UploadQueue
 from blockfed.server.coordinator.workers.admission import Admission
+from blockfed.server.coordinator.workers.ingest_rate import IngestRate
 from blockfed.server.coordinator.workers.placement import place_chunks
 from tests.coordinator.test_admission_order import build_upload
 from tests.coordinator.test_placement import SITE_COUNTS, build_layout, build_workers
@@ -112,8 +113,7 @@ def test_hold_ends_with_the_last_upload():
     assert not hold.is_active(1.5)
 
 
-@pytest.mark.parametrize(("rate", "expected_seconds"), [(0, math.inf), (40 << 20, 2)])
-def test_remaining_time_follows_the_unstaged_bytes_and_the_ingest_rate(rate, expected_seconds):
+def test_remaining_bytes_exclude_the_complete_uploads_and_the_staged_chunks():
     layout = build_layout(dict.fromkeys(SITE_COUNTS, 100))
     admission = Admission(
         layout, place_chunks(layout, build_workers(2), SITE_COUNTS, None), SITE_COUNTS
@@ -122,6 +122,16 @@ def test_remaining_time_follows_the_unstaged_bytes_and_the_ingest_rate(rate, exp
     states = [UpdateState.WAITING, UpdateState.UPLOADING, UpdateState.COMPLETE]
     uploads = [build_upload(state, "report", None, state=state) for state in states]
     admission.select_uploads(uploads, 0, 600, [])
-    report = build_report(rate, staged_bytes=(3 * size - (160 << 20)) // 2)
+    report = build_report(0, staged_bytes=(3 * size - (160 << 20)) // 2)
 
-    assert admission.estimate_remaining_seconds([report] * 2) == pytest.approx(expected_seconds)
+    assert admission.estimate_remaining_bytes([report] * 2) == 160 << 20
+
+
+def test_ingest_rate_is_the_mean_of_the_last_second():
+    ingest_rate, actual_rates = IngestRate(), []
+
+    for now, rate in [(0, 400), (0.25, 0), (0.5, 100), (1, 100), (5, 0), (6, 0)]:
+        ingest_rate.record_reports([build_report(rate)] * 2, now)
+        actual_rates.append(ingest_rate.bytes_per_second)
+
+    assert actual_rates == [0, 200, 200, 300, 200, 0]

@@ -13,7 +13,6 @@ from blockfed.protocol import replicas, sites, workers
 from blockfed.server.coordinator.rules import hold
 from blockfed.server.coordinator.updates import closing, early_sums
 from blockfed.server.coordinator.workers import admission_window
-from blockfed.server.coordinator.workers.admission import Admission
 from blockfed.server.worker.early_sums import EarlySums
 from blockfed.transport.work_queue import WorkStealer
 from tests.deterministic import faults, schedule, workload
@@ -48,6 +47,7 @@ def run_burst_schedule(seed):
 def force_bursts(has_delegates=False):
     """Scale the limits to four sites and short rounds. Yields the counts of `COUNT_NAMES`."""
     counts, window = Counter(), admission_window.AdmissionWindow
+    renew_hold = hold.BurstHold.renew_hold
     start_pass, run_step = window.start_pass, closing.ClosingStep.run
 
     def count_calls(owner, name, count_name, is_counted=bool):
@@ -73,7 +73,7 @@ def force_bursts(has_delegates=False):
     replacements = [
         (workload, "MAX_TRAINING_SECONDS", 0.3),
         (hold, "MAX_ACCEPTANCE_DELAY_SECONDS", 3),
-        (Admission, "estimate_remaining_seconds", lambda *_: 0.1),
+        (hold.BurstHold, "renew_hold", lambda self, now, _: renew_hold(self, now, 0.1)),
         (admission_window, "MIN_SLOT_COUNT", 2),
         (admission_window, "MIN_REMAINDER_RATIO", -1),
         (admission_window, "DEADLINE_MARGIN_SECONDS", 0),

@@ -34,6 +34,7 @@ from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.admission import find_expired_uploads, is_overdue
 from blockfed.server.coordinator.workers.admission_window import AdmissionWindow
 from blockfed.server.coordinator.workers.group import Assignment, WorkerGroup
+from blockfed.server.coordinator.workers.ingest_rate import IngestRate
 from blockfed.transport.leader import Backoff
 
 REDECLARATION_SECONDS = 5  # for sites to find a new leader
@@ -54,6 +55,7 @@ class GroupScheduler:
         self._step_signal = Signal()
         self._checked_assignment: Assignment | None = None  # at the last check of the timeouts
         self._checked_at = 0.0
+        self._ingest_rate = IngestRate()
         self._window = AdmissionWindow()
         self._hold = BurstHold(group.uploads, context.federation.cluster)
         self._hold_checked_at = -math.inf
@@ -120,7 +122,9 @@ class GroupScheduler:
         # An estimate visits every upload, so it cannot follow each completion.
         if group.assignment and now >= self._hold_checked_at + interval_seconds / 2:
             self._hold_checked_at, admission = now, group.assignment.admission
-            self._hold.renew_hold(now, admission.estimate_remaining_seconds(self._list_reports()))
+            rate = self._ingest_rate.bytes_per_second
+            remaining_bytes = admission.estimate_remaining_bytes(self._list_reports())
+            self._hold.renew_hold(now, remaining_bytes / rate if rate else math.inf)
         return self._hold.is_active(now)
 
     def _list_reports(self) -> list[WorkerReport]:
@@ -306,7 +310,8 @@ class GroupScheduler:
         use_disks = all(map(self._group.pool.has_usable_disk, assignment.placement.workers))
         gate, reports = self._group.fallback_gate, self._list_reports()
         seconds_to_deadline = context.schedule.deadline - now
-        rate = sum(report.ingest_bytes_per_second for report in reports)
+        self._ingest_rate.record_reports(reports, now)
+        rate = self._ingest_rate.bytes_per_second
         self._window.start_pass(
             now, seconds_to_deadline, rate, len(uploads) - len(queue.by_upload_id)
         )

@@ -173,10 +173,8 @@ class Admission:
                 last_cohort = cohort
         return selected
 
-    def estimate_remaining_seconds(self, reports: Collection[WorkerReport]) -> float:
-        """Return the time that the declared uploads still need at the workers' current rate."""
-        if not (rate := sum(report.ingest_bytes_per_second for report in reports)):
-            return math.inf
+    def estimate_remaining_bytes(self, reports: Collection[WorkerReport]) -> float:
+        """Return the bytes that the declared uploads have yet to send."""
         sizes: dict[UpdateState | None, float] = defaultdict(float)
         for upload, demand in self._demands.items():
             sizes[upload.state] += demand.total_bytes * (1 - upload.summed_fraction)
@@ -184,7 +182,7 @@ class Admission:
         # A lossless upload stages fewer bytes than it reserves.
         received_bytes = max(staged_bytes - sizes[UpdateState.COMPLETE], 0)
         running_bytes = max(sizes[UpdateState.UPLOADING] - received_bytes, 0)
-        return (sizes[UpdateState.WAITING] + running_bytes) / rate
+        return sizes[UpdateState.WAITING] + running_bytes
 
     def find_excess_uploads(
         self, uploads: Collection[PendingUpload], now: float, *, use_disks: bool = True
