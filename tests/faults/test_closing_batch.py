@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from blockfed.server.coordinator.updates.closing import MAX_COMMIT_SECONDS
 from blockfed.testing.faults.experiment import wait_until
 from blockfed.testing.faults.plan import Plan
 from blockfed.testing.history.events import OBSERVER
@@ -61,3 +62,23 @@ def test_loss_at_each_step_keeps_every_update_in_its_round(scenario, gate_direct
     scenario.restart_nodes(nodes)
     scenario.assert_counted(updates)
     assert not any("voiding" in node.read_log() for node in cluster.replicas)
+
+
+@pytest.mark.parametrize("is_exiting", [False, True], ids=["timeout", "exit"])
+def test_site_that_cannot_wait_is_accepted_during_the_vote(scenario, gate_directory, is_exiting):
+    last_site, updates = scenario.sites[-1], scenario.submit_updates(scenario.sites[:-1])
+    updates[last_site], base = scenario.create_update(last_site)
+    (gate_directory / "vote").touch()
+    submission = last_site.start_update(updates[last_site], base)
+    wait_until((gate_directory / "reached").exists, "the leader to reach the vote")
+
+    if is_exiting:
+        last_site.client.expedite_updates()
+    submission.wait_until_accepted(None if is_exiting else MAX_COMMIT_SECONDS)
+
+    assert 0 < submission.batch_wait_seconds < MAX_COMMIT_SECONDS
+    for name in ("vote", "reached"):
+        (gate_directory / name).unlink()
+    scenario.number = submission.wait().version_number
+    scenario.observer.fetch_version(scenario.number)
+    scenario.assert_counted(updates)

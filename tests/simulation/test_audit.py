@@ -58,9 +58,7 @@ def test_inconsistent_outcomes_fail(told_updates, recorded_updates, expected_mes
 
 def test_turnaround_runs_from_the_common_start_to_each_sites_last_chunk():
     results = [
-        make_result(
-            index, accepted_at=105 + index / 199, outcome_at=108, fetch=make_fetch(110 + index)
-        )
+        make_result(index, sent_at=105 + index / 199, outcome_at=108, fetch=make_fetch(110 + index))
         for index in range(200)
     ]
 
@@ -79,8 +77,8 @@ def test_delays_exclude_the_time_that_each_link_needs():
     )
     sites = [replace(site, link=link) for site in SITES]
     results = [
-        make_result(0, accepted_at=111, fetch=make_fetch(132)),
-        make_result(1, accepted_at=115, fetch=make_fetch(136)),
+        make_result(0, sent_at=110, accepted_at=111, fetch=make_fetch(132)),
+        make_result(1, sent_at=114, accepted_at=115, fetch=make_fetch(136)),
     ]
 
     timings = compute_timings(sites, results, start_at=100, committed_at=120)

@@ -15,7 +15,7 @@ def test_deadline_figures_count_a_continuous_sites_pause_and_a_blocking_sites_ex
             site_index=index,
             training_started_at=10,
             submitted_at=submitted_at,
-            accepted_at=submitted_at + 3,
+            sent_at=submitted_at + 3,
             fetch=SimpleNamespace(finished_at=110),
         )
         for index, submitted_at in enumerate([95, 90, 70])

@@ -48,6 +48,7 @@ class SiteResult(Record):
     submitted_at: float
     training_started_at: float = 0  # when the site held its base version
     masked_staleness: int | None = None  # with which the site weighted a masked update
+    sent_at: float | None = None  # its last byte
     accepted_at: float | None = None
     outcome: Outcome | None = None
     refusal_reason: RefusalReason | None = None

@@ -33,7 +33,7 @@ class RoundFigures(Record):
     cross_region_bytes: int | None = None
     turnaround_p99_seconds: float | None = None
     turnaround_max_seconds: float | None = None
-    # From the end of the on-time sites' training until the last update is accepted.
+    # From the end of the on-time sites' training until the last update is sent.
     upload_seconds: float | None = None
     # From then until the first site receives the new manifest.
     commit_seconds: float | None = None
@@ -47,8 +47,7 @@ class RoundFigures(Record):
     mean_download_delay_seconds: float | None = None
     # From the start of the median upload until the deadline.
     upload_lead_seconds: float | None = None
-    # From when the last site learns that its update is accepted until the deadline. Near or below
-    # 0, sites risk missing the round.
+    # From the last byte of the updates until the deadline. Near or below 0, sites miss the round.
     deadline_margin_seconds: float | None = None
     # From the deadline until the version can be fetched.
     deadline_to_commit_seconds: float | None = None
@@ -117,20 +116,20 @@ def compute_timings(
 
     `committed_at` is when the driver learned of the version; a site may have learned earlier.
     """
-    accepted = [result.accepted_at for result in results if result.accepted_at is not None]
+    sent = [result.sent_at for result in results if result.sent_at is not None]
     learned = [result.outcome_at for result in results if result.outcome_at is not None]
     fetched = sorted(result.fetch.finished_at for result in results if result.fetch)
-    if not (accepted and fetched):
+    if not (sent and fetched):
         return {}
     plans = [sites[result.site_index] for result in results]
     trained_at = _compute_training_end(sites, results, start_at)
     committed_at = min([committed_at, *learned])
-    accepted_at = min(max(accepted), committed_at)
+    sent_at = min(max(sent), committed_at)
     timings = {
         "turnaround_p99_seconds": _compute_p99(fetched) - trained_at,
         "turnaround_max_seconds": fetched[-1] - trained_at,
-        "upload_seconds": accepted_at - trained_at,
-        "commit_seconds": committed_at - accepted_at,
+        "upload_seconds": sent_at - trained_at,
+        "commit_seconds": committed_at - sent_at,
         "download_seconds": fetched[-1] - committed_at,
     }
     if link_seconds := max(plan.transfer_seconds + plan.download_seconds for plan in plans):
@@ -190,12 +189,12 @@ def compute_deadline_figures(
             idle_seconds = plan.pause_seconds if plan.is_continuous else exchange_seconds
             duty_cycles.append(max(0.0, 1 - idle_seconds / cycle_seconds))
             exchange_fractions.append(exchange_seconds / cycle_seconds)
-    accepted = [result.accepted_at for result in results if result.accepted_at is not None]
-    if deadline_at is None or not (accepted and duty_cycles):
+    sent = [result.sent_at for result in results if result.sent_at is not None]
+    if deadline_at is None or not (sent and duty_cycles):
         return {}
     return {
         "upload_lead_seconds": deadline_at - statistics.median(r.submitted_at for r in results),
-        "deadline_margin_seconds": deadline_at - max(accepted),
+        "deadline_margin_seconds": deadline_at - max(sent),
         "median_duty_cycle": statistics.median(duty_cycles),
         "min_duty_cycle": min(duty_cycles),
         "exchange_fraction": statistics.median(exchange_fractions),

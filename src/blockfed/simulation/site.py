@@ -177,9 +177,10 @@ class SimulatedSite:
             await self._fetch_version(number)
         else:
             accepted_at = self._clock.get_time()
-            self._update_result(accepted_at=accepted_at)
+            sent_at = accepted_at - sender.batch_wait_seconds
+            self._update_result(sent_at=sent_at, accepted_at=accepted_at)
             if self._plan.is_continuous:
-                self._scheduler.record_upload(accepted_at - self._result.submitted_at)
+                self._scheduler.record_upload(sent_at - self._result.submitted_at)
             await run_all([self._follow_update(sender), self._fetch_version(number)])
         self._update_result(is_done=True)
         self._report_result(self._result)

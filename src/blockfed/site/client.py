@@ -67,6 +67,11 @@ class Submission:
         """The ID changes if a masked update misses its round and its fallback is sent."""
         return self._update.declaration.update_id
 
+    @property
+    def batch_wait_seconds(self) -> float:
+        """The time from the upload's end to its acceptance, which no deadline includes."""
+        return self._update.sender.batch_wait_seconds if self._update.sender else 0
+
     def get_outcome(self) -> Outcome | None:
         """Like `wait`, but return None at once if the outcome is not final."""
         task = self._update.task

@@ -93,6 +93,8 @@ class UpdateSender:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
         self.last_error: RequestError | None = None
+        self.batch_wait_seconds = 0.0  # from its last byte to its acceptance
+        self._sent_at: float | None = None
         self._leader = leader
         self._source = source
         self._before_completion = before_completion
@@ -116,6 +118,8 @@ class UpdateSender:
     async def wait_until_accepted(self) -> None:
         """Return once the update is accepted or committed. Raises `UpdateRefusedError`."""
         await self._advance_update((UpdateState.WAITING, UpdateState.COMPLETE))
+        if self._sent_at is not None:
+            self.batch_wait_seconds = get_monotonic_time() - self._sent_at
 
     async def wait_until_committed(self) -> Outcome:
         """Return the outcome, and resend if the round is voided. Raises `UpdateRefusedError`."""
@@ -188,6 +192,7 @@ class UpdateSender:
                     await backoff.sleep()
                 elif self._before_completion:
                     await self._before_completion()
+                self._sent_at = get_monotonic_time() if completion else None
 
     def _may_become_urgent(self, request: SubmitRequest) -> bool:
         """Return whether `request` can wait for a burst, and so may have to be replaced."""

@@ -77,7 +77,8 @@ class BackgroundTransfer:
                     submission = self._write.result.result()
                     self.size_ratios = submission.size_ratios
                     submission.wait_until_accepted()
-                    self.upload_seconds = time.monotonic() - started_at
+                    elapsed_seconds = time.monotonic() - started_at
+                    self.upload_seconds = elapsed_seconds - submission.batch_wait_seconds
                     self.accepted.set()
                     self._session.client.prepare_fetch()
                     outcome = wait_for_outcome(submission, None)
