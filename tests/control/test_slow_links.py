@@ -46,6 +46,7 @@ def cluster(tmp_path_factory):
         with RawSite(client.directory) as site:
             cluster.layout = site.layout
         cluster.close_round(TIMEOUT)
+        cluster.operator.get_round_timing(1, TIMEOUT)  # the leader then has measured the upload
         yield cluster
 
 

@@ -26,6 +26,7 @@ READ_PATHS = frozenset(
         *("/v1/operator/status", "/v1/operator/latest", "/v1/operator/record"),
         *("/v1/operator/actions", "/v1/operator/activity", "/v1/operator/agreement"),
         *("/v1/operator/dashboard", "/v1/operator/statistics", "/v1/operator/sites/list"),
+        *("/v1/operator/timing", "/v1/operator/traffic"),
         *("/v1/operator/code/list", "/v1/code/part"),
     }
 )

@@ -36,7 +36,7 @@ from blockfed.operator.named_operators import add_operator, list_operators, revo
 from blockfed.operator.registration import register_sites
 from blockfed.operator.roster import RosterEntry, build_entry
 from blockfed.operator.statistics import DataCheck, build_data_check
-from blockfed.protocol import membership, operators
+from blockfed.protocol import membership, monitoring, operators
 from blockfed.protocol.activity import GET_AGREEMENT, SiteAgreement
 from blockfed.protocol.control import (
     CHANGE_SETTINGS,
@@ -50,6 +50,7 @@ from blockfed.protocol.control import (
     PinRequest,
     SettingsChange,
 )
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.evaluation import (
     GET_EVALUATION,
     GET_EVALUATION_OVERVIEW,
@@ -60,6 +61,7 @@ from blockfed.protocol.evaluation import (
     ExclusionChange,
 )
 from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.monitoring import RoundTiming
 from blockfed.protocol.operators import (
     Progress,
     RollbackRequest,
@@ -68,6 +70,7 @@ from blockfed.protocol.operators import (
 from blockfed.protocol.rpc import Call, Empty, Peer, Request, Role
 from blockfed.protocol.statistics import GET_STATISTICS
 from blockfed.protocol.study import SET_FINISHED, FinishRequest
+from blockfed.protocol.versioning import Feature, require_feature
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
     CertificateAuthority,
@@ -156,6 +159,30 @@ class Operator(CodeOperations):
         self.resolve_version_name(name, timeout)
         self.call(SET_VERSION_NAME, NamingRequest(name=name, number=None), timeout)
 
+    def get_round_timing(
+        self, number: int | None = None, timeout: float | None = None
+    ) -> RoundTiming:
+        """Return the phases and bytes of the round of version `number`, by default of the last."""
+        self._require_feature(Feature.TRAFFIC_REPORTS, timeout)
+        reply = self.call(monitoring.GET_TIMING, monitoring.TimingRequest(number=number), timeout)
+        if reply.timing is None:
+            raise RequestError(
+                ErrorCode.NOT_FOUND,
+                "no round has been measured yet"
+                if number is None
+                else f"version {number} has no timing; that of the last "
+                f"{monitoring.RETAINED_ROUND_COUNT:,} rounds is kept, unless their leader was lost",
+            )
+        return reply.timing
+
+    def get_usage(
+        self, day_count: int = 30, timeout: float | None = None
+    ) -> monitoring.UsageReport:
+        """Return the servers' traffic by region, on the last `day_count` days in UTC."""
+        self._require_feature(Feature.TRAFFIC_REPORTS, timeout)
+        request = monitoring.UsageRequest(day_count=day_count)
+        return self.call(monitoring.GET_DAILY_TRAFFIC, request, timeout)
+
     def compare_versions(
         self, recent_count: int = MAX_REPORT_DELAY_ROUNDS, timeout: float | None = None
     ) -> EvaluationTable:
@@ -175,6 +202,10 @@ class Operator(CodeOperations):
         discarded = lineage.find_discarded_versions(self, status, evaluated_numbers, timeout)
         stopping = status.settings.stopping
         return EvaluationTable(summaries, retained, discarded, stopping, overview.selections)
+
+    def _require_feature(self, feature: Feature, timeout: float | None) -> None:
+        """An older leader would only say that it lacks the endpoint."""
+        require_feature(self.get_status(timeout).feature_level, feature)
 
     async def _fetch_complete_overview(self) -> EvaluationOverview:
         while True:

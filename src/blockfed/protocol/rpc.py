@@ -207,6 +207,8 @@ class Router:
         # While its results are equal, `check_peer` forbids no further peer. None: unknown.
         self.get_revoked_ids: Callable[[], tuple[str, ...] | None] = lambda: None
         self.record_request: Callable[[Peer], None] = lambda _: None  # of each incoming one
+        # Of each upload and download: its start on the monotonic clock, and its bytes.
+        self.record_transfer: Callable[[Peer, Endpoint[Any], float, int], None] = lambda *_: None
         self.record_backlog: Callable[[], None] = lambda: None  # connections wait for `accept`
         self.throttle = ReaderThrottle()
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)

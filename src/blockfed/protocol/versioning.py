@@ -30,6 +30,7 @@ class Feature(Enum):
     THRESHOLD_CONSENT = (6, "a site's minimum example threshold")
     VERIFIED_STEPS = (6, "a second worker's verification of steps")
     STREAMED_RESULTS = (6, "the copy of steps during their finalization")
+    TRAFFIC_REPORTS = (6, "the record of timing and traffic")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level
@@ -39,6 +40,15 @@ class Feature(Enum):
 def supports_feature(level: int, feature: Feature) -> bool:
     """Return whether a cluster's feature `level`, or a peer's protocol version, has `feature`."""
     return level >= feature.level
+
+
+def require_feature(level: int, feature: Feature) -> None:
+    if not supports_feature(level, feature):
+        detail = (
+            f"{feature.description} needs feature level {feature.level}, and the cluster has "
+            f"{level}; upgrade every server first"
+        )
+        raise RequestError(ErrorCode.BAD_REQUEST, detail)
 
 
 def check_protocol_version(

@@ -26,6 +26,7 @@ from blockfed.server.metadata.etcd import EtcdStore
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.threaded_store import open_threaded_store
 from blockfed.server.monitoring.metrics import monitor_replica
+from blockfed.server.monitoring.traffic.service import TrafficService
 from blockfed.server.replica.enrollment import add_enrollment_routes
 from blockfed.server.replica.etcd_copies import maintain_etcd_copies
 from blockfed.server.replica.mask_certificates import fetch_mask_certificates
@@ -124,6 +125,7 @@ async def _serve_replica(
         revocations = RevocationSynchronizer(directory, credentials.peer, replica, leader)
         network.revoked_servers.check_peer = replica.router.check_peer
         monitor_replica(replica, credentials)
+        traffic = TrafficService(replica)
         add_dashboard(replica, config.replicas, network, federation.layout)
         if supervisor:
             supervisor.add_routes(replica.router)
@@ -136,6 +138,7 @@ async def _serve_replica(
         await run_until_first(
             *services,
             revocations.run(),
+            traffic.run(),
             maintain_etcd_copies(
                 data_directory, store, replica.get_current_number, replica.read_action_count
             ),

@@ -12,6 +12,7 @@ from blockfed.model.layout import Layout
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import ExtendRequest
 from blockfed.protocol.limits import RateLimiter
+from blockfed.protocol.monitoring import RoundTiming
 from blockfed.protocol.operators import LostWorker
 from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.replicas import WorkerProbe
@@ -94,6 +95,8 @@ class LeaderContext(LeaderTerm):
         )
         self.lease_limiter = RateLimiter("leases", LEASE_BURST, LEASES_PER_SECOND)
         self.error_limiter = RateLimiter("error reports", ERROR_BURST, ERRORS_PER_SECOND)
+        self.latest_timing: RoundTiming | None = None
+        self.server_limits: dict[str, bool] = {}  # by site: whether they slowed its last upload
         self.vote_monitor = VoteMonitor()
         self.lease_writer = LeaseWriter(state_store)
         self.schedule = self.build_schedule()

@@ -46,6 +46,7 @@ from blockfed.protocol.versioning import (
     PROTOCOL_VERSION,
     RELEASE,
     Feature,
+    require_feature,
     supports_feature,
 )
 
@@ -67,6 +68,8 @@ BUDGET_PREFIX = "budgets/"  # + site, and "/" + index for each further page: Cha
 STATISTICS_PREFIX = "statistics/"  # + site: SiteStatistics
 CODE_PREFIX = "code/"  # + bundle digest/index: ArchivePart
 AGREEMENT_PREFIX = "agreement/"  # + shard index: AgreementReport
+TIMING_PREFIX = "timings/"  # + version number modulo their count: RoundTiming
+TRAFFIC_PREFIX = "traffic/"  # + day modulo their count: DayTraffic
 OBSERVATION_PREFIX = "observations/"  # + shard name: a part of the ObservationTable
 INCARNATION_PREFIX = "incarnations/"  # + replica name: the ID of its current process
 
@@ -237,12 +240,7 @@ class ClusterState(_StateHeader):
         return supports_feature(self.feature_level, feature)
 
     def require_feature(self, feature: Feature) -> None:
-        if not self.supports_feature(feature):
-            detail = (
-                f"{feature.description} needs feature level {feature.level}, and the cluster has "
-                f"{self.feature_level}; upgrade every server first"
-            )
-            raise RequestError(ErrorCode.BAD_REQUEST, detail)
+        require_feature(self.feature_level, feature)
 
     def set_finished(self, is_finished: bool) -> Self:
         """Apply `study finish` or `study resume`. Each needs a commit, and so ends a pause."""

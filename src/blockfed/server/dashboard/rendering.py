@@ -14,6 +14,7 @@ from blockfed.model.evaluation import Summaries, format_site_values
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.protocol.activity import DashboardView, SiteActivities, SiteFilter
 from blockfed.protocol.membership import SiteState
+from blockfed.protocol.monitoring import RoundTiming
 from blockfed.protocol.operators import ClusterStatus
 from blockfed.protocol.replicas import ReplicaStatus
 from blockfed.server.dashboard.blocks import build_block_rows
@@ -35,6 +36,7 @@ REGIONS = (
     "blocks",
     "curves",
     "results",
+    "timing",
     "progress",
     "sites",
     "replicas",
@@ -56,6 +58,7 @@ class Overview:
         old_means: Mapping[int, Summaries] = {},
         selections: Selections | None = None,
         unread_ledger_count: int = 0,
+        timing: RoundTiming | None = None,
     ) -> None:
         latest_number = status.latest.number
         rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
@@ -84,6 +87,7 @@ class Overview:
             "code_counts": Counter(code.describe_state() for code in codes),
             "results": results,
             "latest": summaries[-1] if summaries else None,
+            "timing": timing,
             "unread_ledger_count": unread_ledger_count,
             "omitted_curve_names": omitted_names,
             "curves": curves + ([Curve("Sites counted", site_counts)] if rounds else []),

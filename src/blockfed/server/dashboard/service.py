@@ -12,8 +12,10 @@ from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, Dashboa
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.evaluation import GET_EVALUATION, GET_EVALUATION_OVERVIEW
 from blockfed.protocol.membership import SiteState
+from blockfed.protocol.monitoring import GET_TIMING, TimingRequest
 from blockfed.protocol.operators import GET_STATUS, VersionNumber
-from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply
+from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request
+from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.dashboard.rendering import Overview, render_outage
 from blockfed.server.dashboard.results import OldResultCache
@@ -48,9 +50,12 @@ class DashboardService:
 
     async def _fetch_overview(self) -> Overview:
         if self._overview is None or get_monotonic_time() >= self._expires_at:
-            status = await self._call_leader(GET_STATUS)
-            activities = await self._call_leader(GET_SITE_ACTIVITY)
-            overview = await self._call_leader(GET_EVALUATION_OVERVIEW)
+            status = await self._call_leader(GET_STATUS, Empty())
+            activities = await self._call_leader(GET_SITE_ACTIVITY, Empty())
+            overview = await self._call_leader(GET_EVALUATION_OVERVIEW, Empty())
+            timing = None
+            if supports_feature(status.feature_level, Feature.TRAFFIC_REPORTS):
+                timing = (await self._call_leader(GET_TIMING, TimingRequest(is_cached=True))).timing
             revoked_sites = (s.name for s in activities.sites if s.membership is SiteState.REVOKED)
             summaries = await self._sampler.list_summaries(frozenset(revoked_sites))
             numbers = await self._evaluation_sampler.list_numbers()
@@ -67,6 +72,7 @@ class DashboardService:
                 old_means,
                 overview.selections,
                 self._evaluation_sampler.unread_count,
+                timing,
             )
             self._expires_at = get_monotonic_time() + CACHE_SECONDS_PER_SITE * len(activities.sites)
         return self._overview
@@ -76,14 +82,14 @@ class DashboardService:
         address = next(address for address in self._replicas if address.node == leader)
         return (await self._network.call(address, GET_EVALUATION, request, timeout)).metrics
 
-    async def _call_leader(self, endpoint: Call[Empty, Reply]) -> Reply:
+    async def _call_leader(self, endpoint: Call[Request, Reply], request: Request) -> Reply:
         """etcd names the leader. A search would spend the whole timeout on a silent replica."""
         async with asyncio.timeout(LEADER_TIMEOUT_SECONDS):
             while True:
                 for address in (a for a in self._replicas if a.node == self._election.leader):
                     with contextlib.suppress(RequestError):
                         return await self._network.call(
-                            address, endpoint, Empty(), LEADER_TIMEOUT_SECONDS
+                            address, endpoint, request, LEADER_TIMEOUT_SECONDS
                         )
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 

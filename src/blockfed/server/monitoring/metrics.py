@@ -8,8 +8,8 @@ from prometheus_client.registry import Collector
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
-from blockfed.protocol.monitoring import GET_HEALTH, GET_METRICS
-from blockfed.protocol.rpc import Router
+from blockfed.protocol.monitoring import GET_HEALTH, GET_METRICS, RoundTiming
+from blockfed.protocol.rpc import Role, Router
 from blockfed.server.coordinator.api.region_status import describe_regions
 from blockfed.server.coordinator.api.status import (
     count_updates,
@@ -18,9 +18,11 @@ from blockfed.server.coordinator.api.status import (
     get_overdue_seconds,
 )
 from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.monitoring.traffic.meter import TrafficMeter
 from blockfed.server.monitoring.usage import add_usage_route
 from blockfed.server.replica.service import Replica
 from blockfed.server.worker.service import Worker
+from blockfed.transport.connections.byte_counts import COUNTS_BY_PEER
 from blockfed.transport.tls import Credentials
 
 
@@ -59,6 +61,7 @@ def _add_routes(
         expiry_time = credentials.certificate.not_valid_after_utc.timestamp()
         yield _build_gauge("certificate_expiry_timestamp_seconds", "Of this node.", expiry_time)
         yield _build_gauge("healthy", "1 if /health answers 200.", not list_faults())
+        yield from _collect_bytes()
         yield from collect_metrics()
 
     def check_health() -> bytes:
@@ -66,11 +69,46 @@ def _add_routes(
             raise RequestError(ErrorCode.UNAVAILABLE, "; ".join(faults))
         return b"healthy\n"
 
+    TrafficMeter(router)
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
     registry.register(_FunctionCollector(collect_all))
     router.add_page(GET_METRICS, lambda: generate_latest(registry))
     router.add_page(GET_HEALTH, check_health)
+
+
+def _collect_bytes() -> Iterator[Metric]:
+    for direction in ("received", "sent"):
+        totals = dict.fromkeys((Role.SITE, Role.REPLICA, Role.WORKER, Role.OPERATOR), 0)
+        for (role, _), counts in COUNTS_BY_PEER.items():
+            totals[role] = totals.get(role, 0) + getattr(counts, direction)
+        description = "By the role of the other end, without the overhead of TLS and TCP."
+        family = CounterMetricFamily(f"blockfed_{direction}_bytes", description, labels=["peer"])
+        for role, total in totals.items():
+            family.add_metric([role], total)
+        yield family
+
+
+def _collect_timing(timing: RoundTiming | None) -> Iterator[Metric]:
+    if timing is None:
+        return
+    description = "From the last measured round's first upload, until that share had finished."
+    family = GaugeMetricFamily(
+        "blockfed_round_phase_seconds", description, labels=["phase", "share"]
+    )
+    for phase, times in timing.phases.items():
+        seconds = times.median_seconds, times.p90_seconds, times.last_seconds
+        for share, value in zip(("0.5", "0.9", "1"), seconds, strict=True):
+            family.add_metric([phase, share], value)
+    family.add_metric(["computed", "1"], timing.computed_seconds)
+    family.add_metric(["committed", "1"], timing.committed_seconds)
+    yield family
+    sizes = {"upload": timing.uploaded_bytes, "download": timing.downloaded_bytes}
+    yield _build_gauges("round_bytes", "Of the last measured round.", "direction", sizes)
+    delays = {
+        machine.name: machine.delay_seconds for machine in filter(None, [timing.slowest_machine])
+    }
+    yield _build_gauges("round_machine_delay_seconds", "Of its slowest machine.", "machine", delays)
 
 
 def _collect_replica(replica: Replica) -> Iterator[Metric]:
@@ -92,6 +130,7 @@ def _collect_replica(replica: Replica) -> Iterator[Metric]:
     )
     if context:
         yield from _collect_round(context)
+        yield from _collect_timing(context.latest_timing)
         yield from _collect_regions(context)
         yield from _collect_evaluations(context)
 

@@ -17,6 +17,7 @@ from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
+from blockfed.transport.connections.byte_counts import get_peer_counts
 from blockfed.transport.connections.no_proxy import is_excluded_from_proxy
 from blockfed.transport.connections.resolver import get_resolver, resolve_host
 from blockfed.transport.connections.session_factory import create_session
@@ -94,6 +95,7 @@ async def open_stream(
             await stream.perform_handshake()
             check_server_certificate(certificate := session.get_peer_certificate(), address.node)
             stream.server = parse_subject(certificate.subject)
+            stream.byte_counts = get_peer_counts(stream.server)
         except BaseException as error:
             stream.close()
             if isinstance(error, ValueError):

@@ -16,6 +16,7 @@ from cryptography import x509
 
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Peer
+from blockfed.transport.connections.byte_counts import ByteCounts
 from blockfed.transport.connections.coalescing import ReadCoalescer
 from blockfed.transport.connections.cpu_budget import CpuBudget
 from blockfed.transport.connections.polling import Attempt, SocketWaiter
@@ -67,6 +68,8 @@ class TlsStream:
         self.is_broken = False
         self.is_turn_over = False  # if so, `wait_for_turn` must precede the next frame
         self.transferred_bytes = 0  # of payload, in both directions
+        self.prefix_bytes = 0  # sent beside the payload: heads, and runs of small frames
+        self.byte_counts = ByteCounts()  # the process's counts for the peer, once that is known
         self.cpu_budget: CpuBudget | None = None  # reads and waits pause while it is exhausted
         self.server: Peer | None = None  # set by a client after the handshake
         self.idle_since: float | None = None  # set by a server between two requests
@@ -195,6 +198,8 @@ class TlsStream:
                 prefix, view = pieces[0]
                 size = session.send_payload(self._socket, prefix, view)
                 self._count_payload(size)
+                self.prefix_bytes += len(prefix)
+                self.byte_counts.sent += len(prefix) + size
                 if size < len(view) or session.unsent_ciphertext:
                     pieces[0] = b"", view[size:]
                     return False
@@ -304,6 +309,7 @@ class TlsStream:
         except (OSError, TlsError) as error:
             raise self._create_error(error) from None
         self._count_payload(size)
+        self.byte_counts.received += size
         return size
 
     def _receive_plaintext(self) -> bool:

@@ -7,9 +7,20 @@ from functools import lru_cache, partial
 from http import HTTPStatus
 from typing import Any
 
+from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import REPLY_UNIT_BYTES, WASTED_REQUEST_UNITS
-from blockfed.protocol.rpc import Call, DeferrableFrame, Download, Frame, Peer, Role, Router, Upload
+from blockfed.protocol.rpc import (
+    Call,
+    DeferrableFrame,
+    Download,
+    Endpoint,
+    Frame,
+    Peer,
+    Role,
+    Router,
+    Upload,
+)
 from blockfed.transport.connections.scheduling import CALL_QUEUE
 from blockfed.transport.connections.stream import TlsStream
 from blockfed.transport.http import framing
@@ -59,13 +70,21 @@ class RequestHandler:
         self._path = ""
         self._content_type = JSON_TYPE
         self._body: BodyReader | None = None
+        self._transfer_endpoint: Endpoint[Any] | None = None  # of an upload or a download
 
     async def answer_request(self) -> bool:
         """Return whether the connection can carry another request."""
+        started_at, first_bytes = get_monotonic_time(), self._count_bytes()
         try:
             status, content = 200, await self._dispatch_request()
         except Exception as exception:
             status, content = self._record_error(_convert_handler_error(self._path, exception))
+        finally:
+            if self._transfer_endpoint:
+                byte_count = self._count_bytes() - first_bytes
+                self._router.record_transfer(
+                    self._peer, self._transfer_endpoint, started_at, byte_count
+                )
         self._stream.stop_watching()
         self._stream.is_low_priority = False
         is_reusable = self._body is not None and self._body.is_finished
@@ -74,6 +93,9 @@ class RequestHandler:
             head = _encode_head(status, len(content), is_reusable, self._content_type)
             await self._stream.write(head, content)
         return is_reusable
+
+    def _count_bytes(self) -> int:
+        return self._stream.transferred_bytes + self._stream.prefix_bytes
 
     def _record_error(self, error: RequestError) -> tuple[int, bytes]:
         """Return the status and the content of the reply."""
@@ -117,6 +139,7 @@ class RequestHandler:
         self._peer = check_caller_version(self._peer, query)
         request = framing.decode_message(endpoint.request_type, content)
         self._stream.is_low_priority = is_site and not is_site_call
+        self._transfer_endpoint = None if isinstance(endpoint, Call) else endpoint
         if isinstance(endpoint, Download):
             is_node = self._peer.role in (Role.WORKER, Role.REPLICA)
             with (

@@ -11,6 +11,7 @@ from blockfed.concurrency import cancel_tasks
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Router
+from blockfed.transport.connections.byte_counts import get_peer_counts
 from blockfed.transport.connections.cpu_budget import measure_steps
 from blockfed.transport.connections.handshakes import PendingHandshakes
 from blockfed.transport.connections.session import TlsSession
@@ -156,6 +157,7 @@ class _Server:
         async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
             await measure_steps(stream.accept_handshake(), step_seconds.append)
         peer = identify_caller(session.get_peer_certificate())
+        stream.byte_counts = get_peer_counts(peer)
         if peer.is_external:  # this also delays a site that reconnects after each refusal
             stream.cpu_budget = self._site_connections.cpu_budgets[peer]
             stream.cpu_budget.charge_seconds(sum(step_seconds))

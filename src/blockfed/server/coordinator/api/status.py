@@ -33,7 +33,11 @@ from blockfed.server.coordinator.replica_status import (
     get_replica_statuses,
 )
 from blockfed.server.coordinator.rules.example_threshold import Cohort, find_smallest_cohorts
-from blockfed.server.coordinator.rules.slow_links import SiteLink, list_link_alerts
+from blockfed.server.coordinator.rules.slow_links import (
+    SiteLink,
+    list_delay_alerts,
+    list_link_alerts,
+)
 from blockfed.server.coordinator.state.stopping import get_finish_reason
 
 LOST_WORKER_ALERT_SECONDS = 7 * 86_400
@@ -86,6 +90,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         ],
         "machines": list_region_alerts(regions)
         + list_memory_alerts(context)
+        + list_delay_alerts(context.latest_timing, state.latest.number)
         + _list_machine_alerts(context, replicas, lost_workers, mask_nodes),
     }
     return ClusterStatus(
@@ -259,7 +264,9 @@ def _list_round_alerts(context: LeaderContext) -> list[str]:
 def _list_link_alerts(context: LeaderContext) -> list[str]:
     store, links = context.state_store, {}
     for name, site in store.sites.items():
-        if (telemetry := context.observations.sites[name].telemetry) and telemetry.link_rate:
+        telemetry = context.observations.sites[name].telemetry
+        # Until its upload is measured, the servers may have been the limit.
+        if telemetry and telemetry.link_rate and not context.server_limits.get(name, True):
             links[name] = SiteLink(site.modalities, telemetry.link_rate)
     return list_link_alerts(
         context.layout,

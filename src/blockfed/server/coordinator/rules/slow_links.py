@@ -1,7 +1,8 @@
 """Finds the sites that miss rounds for lack of bandwidth, and a setting that admits them. Pure.
 
 `blockfed status` names a site that was absent or stale in the last round, if an upload and a
-download would take over 80% of a round at the rate of its last complete upload.
+download would take over 80% of a round at the rate of its last complete upload, and the servers
+have not limited that upload. It names a machine that has delayed the last round.
 """
 
 import math
@@ -15,11 +16,34 @@ from blockfed.model.layout import Layout
 from blockfed.model.manifest import Manifest
 from blockfed.model.schema import TensorKind, format_names
 from blockfed.model.version import VersionRecord
+from blockfed.protocol.monitoring import Phase, RoundTiming
+
+MIN_ALERT_DELAY_SECONDS = 5
+MIN_ALERT_DELAY_FRACTION = 0.25  # of the typical site's transfers
 
 
 class SiteLink(NamedTuple):
     modalities: tuple[str, ...]
     bytes_per_second: float  # of its last upload, which stands for both directions
+
+
+def list_delay_alerts(timing: RoundTiming | None, latest_number: int) -> list[str]:
+    """Name a machine for which the typical site has waited in one of the last two rounds."""
+    if not (timing and timing.slowest_machine) or timing.version_number < latest_number - 1:
+        return []
+    medians = {phase: times.median_seconds for phase, times in timing.phases.items()}
+    transfer_seconds = sum(medians.get(p, 0) for p in (Phase.UPLOADED, Phase.DOWNLOADED)) - sum(
+        medians.get(p, 0) for p in (Phase.UPLOAD_STARTED, Phase.DOWNLOAD_STARTED)
+    )
+    machine, number = timing.slowest_machine, timing.version_number
+    if machine.delay_seconds < max(
+        MIN_ALERT_DELAY_SECONDS, MIN_ALERT_DELAY_FRACTION * transfer_seconds
+    ):
+        return []
+    return [
+        f"machine {machine.name} delayed the typical site by {machine.delay_seconds:,.0f} s in "
+        f"round {number}; check its link and its load, and see `blockfed round timing {number}`"
+    ]
 
 
 def list_link_alerts(

@@ -18,7 +18,7 @@ from collections.abc import (
 )
 from typing import Any, Concatenate, NoReturn, ParamSpec, Self, TypeVar
 
-from blockfed.concurrency import run_all, run_to_completion
+from blockfed.concurrency import get_monotonic_time, run_all, run_to_completion
 from blockfed.model.config import MAX_STALENESS_LIMIT, EncodingSettings, SecureAggregationConfig
 from blockfed.model.evaluation import EvaluationReport
 from blockfed.model.layout import Layout
@@ -151,6 +151,7 @@ class StateStore:
         self.epoch = leadership.epoch
         self.observations = ObservationTable({})
         self.agreements = AgreementTable()
+        self.acceptance_times: dict[str, float] = {}  # by site, for the open round's timing
         self.code_archives = CodeArchives(store, leadership, lambda: self.state)
         self._thresholds: tuple[object, object, PublishedThresholds] | None = None
         self._store = store
@@ -379,6 +380,7 @@ class StateStore:
         records = self._build_refusals(refusals)
         key = f"{keys.BATCH_PREFIX}{self.round.batch_count:08d}"
         await self._write_records({key: batch} | records)
+        self.acceptance_times |= {update.site: get_monotonic_time() for update in batch.updates}
         self.round.append_batch(batch, self.sites)
         self.updates.refuse_updates(records.values())
         return True

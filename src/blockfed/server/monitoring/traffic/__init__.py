@@ -1,0 +1,1 @@
+"""The rounds' timing and the daily traffic, as the servers measure them."""
