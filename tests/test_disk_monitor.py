@@ -98,7 +98,7 @@ def test_probe_reports_a_full_and_a_slow_disk_until_they_recover(
 def test_open_file_limit_is_no_disk_fault(tmp_path, clock, monkeypatch):
     monitor, calls = DiskMonitor(tmp_path), []
 
-    def raise_file_limit():
+    def raise_file_limit(*_):
         calls.append(None)
         raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
 

@@ -105,9 +105,12 @@ class FakeGroup:
         counted_at, size, stream_seconds = self._counters[name]
         now = get_monotonic_time()
         size += int((now - counted_at) * min(self.demands[name], self.capacities[name]))
-        stream_seconds += (now - counted_at) * self.stream_count * bool(self.demands[name])
+        count = self.stream_count * bool(self.demands[name])
+        stream_seconds += (now - counted_at) * count
         self._counters[name] = now, size, stream_seconds
-        return Ingress(seconds=now, received_bytes=size, stream_seconds=stream_seconds)
+        return Ingress(
+            seconds=now, received_bytes=size, stream_seconds=stream_seconds, open_stream_count=count
+        )
 
 
 def run_group(scenario, names="abcdef", machines=None):

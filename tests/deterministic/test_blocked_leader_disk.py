@@ -10,9 +10,9 @@ from tests.deterministic.test_regressions import run_scenario
 
 
 @pytest.mark.parametrize(
-    ("blocked_count", "seconds", "must_resign"), [(1, 31, True), (1, 29, False), (3, 31, False)]
+    ("blocked_count", "seconds", "must_resign"), [(1, 31, True), (1, 6, True), (3, 31, False)]
 )
-def test_leader_resigns_only_for_a_long_block_of_its_own_disk(
+def test_leader_resigns_only_for_a_block_of_its_own_disk(
     monkeypatch, blocked_count, seconds, must_resign
 ):
     blocked_disks = []

@@ -87,3 +87,28 @@ def test_another_replica_leads_if_the_successor_crashes():
         successor.start()
 
     run_with_five_replicas(scenario)
+
+
+def test_only_follower_that_reaches_a_majority_of_voters_leads_the_next_term():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        cluster = simulation.cluster
+
+        def drop_messages(_path, _is_reply, caller, callee, _message):
+            return 1000 if caller is not callee and {caller, callee} <= others else None
+
+        for offset in (1, 2, 3):
+            epoch = get_context(simulation).leadership.epoch
+            successor = cluster.replicas[cluster.replicas.index(cluster.find_leader()) - offset]
+            others = {node for node in cluster.replicas if node is not successor}
+            cluster.fabric.step_observers.append(drop_messages)
+
+            await asyncio.sleep(60)
+
+            assert cluster.find_leader() is successor
+            assert get_context(simulation).leadership.epoch == epoch + 1
+            await simulation.wait_for_progress()
+            cluster.fabric.step_observers.remove(drop_messages)
+            await simulation.wait_for_progress()
+
+    run_with_five_replicas(scenario)

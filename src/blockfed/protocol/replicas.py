@@ -83,6 +83,24 @@ class ConnectionReport(Record):
     connected_names: tuple[str, ...]  # of replicas; only the caller, if it accepted a connection
 
 
+class ReplicaHealth(Record):
+    region: Name | None
+    sync_seconds: float  # of its last or its pending probe
+    can_vote: bool  # it has a quorum and a working disk
+    round_trip_seconds: dict[str, float]  # by the name of each replica that it reaches
+
+
+class ReplicaProbe(Record):
+    padding: str = ""  # which the reply repeats, so that both need large packets
+    measures_sync: bool = False  # before the reply
+
+
+class ReplicaProbeReply(Record):
+    health: ReplicaHealth
+    is_relaying: bool  # a site has recently asked this replica for a relay
+    padding: str
+
+
 class ReplicaStatus(Record):
     name: str
     stored_version: int | None  # the latest version whose chunks are all on its disk
@@ -132,4 +150,8 @@ PROBE_WORKERS = Call(
 )
 # The leader asks a follower to open new connections to the replicas.
 PROBE_CONNECTIONS = Call("/v1/replica/probe-connections", _REPLICAS, Empty, ConnectionReport)
+# From protocol version 6. An older replica refuses it, and so has no row in the caller's table.
+PROBE_REPLICA = Call(
+    "/v1/replica/probe", _REPLICAS, ReplicaProbe, ReplicaProbeReply, is_served_without_quorum=True
+)
 GET_REPLICA_STATUS = Call("/v1/replica/status", {Role.REPLICA, Role.OPERATOR}, Empty, ReplicaStatus)

@@ -63,7 +63,7 @@ class WitnessReport(Record):
 
 
 class WitnessReply(Record):
-    # A site has recently asked this replica for a relay.
+    # For replicas of protocol version 5: a site has recently asked this one for a relay.
     is_relaying: Annotated[bool, OMIT_IF_EMPTY] = False
 
 

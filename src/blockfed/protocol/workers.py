@@ -85,6 +85,7 @@ class Ingress(Record):
     seconds: float  # of its monotonic clock
     received_bytes: int
     stream_seconds: float  # the sum of their durations
+    open_stream_count: int
 
 
 class WorkerReport(Record):

@@ -9,6 +9,7 @@ fault for 15 s. That time quadruples with each repetition, up to 10 minutes.
 """
 
 import asyncio
+import contextlib
 import errno
 import logging
 import math
@@ -45,6 +46,9 @@ class DiskMonitor:
         self.directory = directory
         self._probe_error: str | None = None
         self._probe_started_at = math.inf  # of the pending probe
+        self._sync_seconds = 0.0
+        self._sync_started_at = math.inf  # of the pending one
+        self._sync_task: asyncio.Task[None] | None = None
         self._was_probe_slow = False
         self._high_latency_count = 0
         self._fault = ""
@@ -58,6 +62,24 @@ class DiskMonitor:
     @property
     def pending_probe_seconds(self) -> float:
         return max(0.0, get_monotonic_time() - self._probe_started_at)
+
+    @property
+    def sync_seconds(self) -> float:
+        """The time of the last probe's sync, or of the pending one if that is longer."""
+        pending_seconds = get_monotonic_time() - self._sync_started_at
+        is_blocked = self._is_probe_overdue()  # perhaps before its sync
+        return max(self._sync_seconds, pending_seconds, self.pending_probe_seconds * is_blocked)
+
+    async def measure_sync(self, timeout: float) -> None:
+        """Update `sync_seconds` now. After `timeout`, the probe continues in the background."""
+
+        async def write_probe() -> None:
+            with contextlib.suppress(OSError):  # the periodic probe reports it
+                await asyncio.to_thread(self._write_probe, asyncio.get_running_loop().time)
+
+        if self._sync_task is None or self._sync_task.done():
+            self._sync_task = asyncio.create_task(write_probe())
+        await asyncio.wait([self._sync_task], timeout=timeout)
 
     async def run_access(self, access: Callable[[], Result], size: int) -> Result:
         """Run `access`, which reads or writes `size` bytes, in a thread, and measure it."""
@@ -78,7 +100,7 @@ class DiskMonitor:
         while True:
             self._probe_started_at = get_monotonic_time()
             try:
-                await asyncio.to_thread(self._write_probe)
+                await asyncio.to_thread(self._write_probe, asyncio.get_running_loop().time)
             except OSError as error:
                 if error.errno not in FILE_LIMIT_ERRORS:
                     probe_error = f"the disk of {self.directory} fails: {error}"
@@ -112,11 +134,15 @@ class DiskMonitor:
     def _is_probe_overdue(self) -> bool:
         return self.pending_probe_seconds > SLOW_PROBE_SECONDS
 
-    def _write_probe(self) -> None:
+    def _write_probe(self, get_time: Callable[[], float]) -> None:
         with tempfile.TemporaryFile(dir=self.directory) as file:
             file.write(os.urandom(PROBE_BYTES))  # a file system may compress zeros away
             file.flush()
-            os.fsync(file.fileno())
+            self._sync_started_at = started_at = get_time()  # here, so that no queue counts
+            try:
+                os.fsync(file.fileno())
+            finally:
+                self._sync_seconds, self._sync_started_at = get_time() - started_at, math.inf
 
     def _measure_throughput(self) -> None:
         now = get_monotonic_time()

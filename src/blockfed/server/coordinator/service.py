@@ -1,20 +1,19 @@
 """The coordinator of one replica: it campaigns, leads for a term, and campaigns again.
 
-A leader gives up its term in these cases:
+A detector ends a term with `ResignationError`, and `run` then names the best of its candidates:
 
-- Nobody can connect to the leader, or it reaches no majority of voters: It resigns after 12 s.
+- The leader is unreachable, slow or distant: `rules/leader_policy.py` decides.
+- Its votes fail for 12 s, or it reaches no worker for 12 s: The next election decides.
 - A site needs a relay, and no follower can open a connection to the leader for 12 s: A follower
   succeeds it, if a connected majority is healthy and reaches the workers and the mask service.
-- The leader's disk blocks: Rounds continue. It resigns after 30 s, if a majority is healthy.
-  `authority rotate` needs every replica's disk.
-- Only followers reach an accumulator or a persisted chunk: The leader makes such a follower its
-  successor instead of giving it up, at most three times in a round.
+- Only followers reach the mask service, a worker group, an accumulator or a persisted chunk: Such a
+  follower succeeds it, for the workers at most three times in a round.
 """
 
 import contextlib
 import logging
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
@@ -29,7 +28,7 @@ from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
 from blockfed.protocol.masks import GET_MASK_LIMITS
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.regions import GET_REGIONS
-from blockfed.protocol.replicas import PROBE_CONNECTIONS, PROBE_WORKERS, VoteRequest
+from blockfed.protocol.replicas import PROBE_CONNECTIONS, PROBE_REPLICA, PROBE_WORKERS, VoteRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
@@ -48,11 +47,11 @@ from blockfed.server.coordinator.records import (
     STATE_KEY,
     ClusterState,
 )
-from blockfed.server.coordinator.recovery.blocked_disk import end_blocked_term
 from blockfed.server.coordinator.recovery.connection_probes import ConnectionProber
-from blockfed.server.coordinator.recovery.reachability import Reachability
+from blockfed.server.coordinator.recovery.replica_probes import ReplicaProber
 from blockfed.server.coordinator.recovery.restore import load_restore_point
-from blockfed.server.coordinator.recovery.version_loss import LossGuard, MemberRemover, VersionLoss
+from blockfed.server.coordinator.recovery.succession import Succession
+from blockfed.server.coordinator.recovery.version_loss import LossGuard, VersionLoss
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.revocations import RevokedNodeCache, send_mask_revocations
 from blockfed.server.coordinator.rounds.successors import list_eligible_followers
@@ -68,8 +67,9 @@ from blockfed.server.metadata.leadership import (
     Election,
     Leadership,
     LeadershipLostError,
-    LeadershipTransferError,
+    ResignationError,
 )
+from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.leader import Backoff
@@ -93,15 +93,21 @@ class Coordinator:
         history: VersionHistory,
         witnesses: WitnessTable,
         throttle: ReaderThrottle,
-        remove_members: MemberRemover | None = None,
+        disk: DiskMonitor,
+        supervisor: MemberSupervisor | None = None,  # None with an external etcd
+        region: str | None = None,
     ) -> None:
         self.context: LeaderContext | None = None
         self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
-        self.reachability = Reachability(
-            name, replicas, network, federation.cluster.leader_timeout_seconds
+        self.replica_prober = prober = ReplicaProber(
+            name, replicas, network, federation.cluster.leader_timeout_seconds, disk, region
         )
         self.connection_prober = ConnectionProber(name, replicas, network, self.election)
-        self.reachability.on_peer_relay = self.connection_prober.record_peer_relay
+        prober.on_peer_relay = self.connection_prober.record_peer_relay
+        prober.is_relaying = lambda: self.connection_prober.is_relaying
+        prober.has_quorum = lambda: self.election.leader is not None
+        self._succession = Succession(prober, self.election, supervisor)
+        self.election.get_candidacy_delay = self._succession.compute_candidacy_delay
         self._prober = WorkerProber(name, replicas, network, self.election)
         self._name = name
         self._federation = federation
@@ -111,7 +117,7 @@ class Coordinator:
         self._history = history
         self._witnesses = witnesses
         self._throttle = throttle
-        self._remove_members = remove_members  # None with an external etcd
+        self._remove_members = supervisor.remove_divergent_members if supervisor else None
         self._loss_guard: LossGuard | None = None  # while this replica leads
         self._acceptance: tuple[Peer, int, float] | None = None  # with its monotonic time
         self._term_started = Signal()
@@ -131,6 +137,7 @@ class Coordinator:
             masks = MaskClient(self._network, self._federation.mask_nodes)
             router.add_call(GET_MASK_LIMITS, lambda _peer, _request: masks.fetch_limits())
         router.add_call(PROBE_CONNECTIONS, self.connection_prober.probe_replicas)
+        router.add_call(PROBE_REPLICA, self.replica_prober.answer_probe)
         router.add_call(PROBE_WORKERS, self._prober.list_reachable_chunks)
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
@@ -228,26 +235,32 @@ class Coordinator:
             self._loss_guard.accept_loss(operator, highest_number)
         self._acceptance = operator, highest_number, get_monotonic_time()
 
-    async def run(self, disk: DiskMonitor) -> NoReturn:
+    async def run(self) -> NoReturn:
+        await run_until_first(
+            self._run_terms(), self.replica_prober.run_probes(), self._succession.move_raft_leader()
+        )
+
+    async def _run_terms(self) -> NoReturn:
+        async def list_followers() -> list[str]:
+            return await list_eligible_followers(self.context)
+
+        candidates: Collection[str]
         prefer_others, failed_start_count = False, 0
         while True:
-            await self.reachability.wait_until_reachable()
+            await self.replica_prober.wait_until_reachable()
             leadership = await self.election.acquire_leadership(prefer_others=prefer_others)
-            prefer_others, self._has_term_started, successor = True, False, None
+            prefer_others, self._has_term_started, candidates = True, False, ()
             try:
                 await run_until_first(
                     leadership.keep_alive(),
                     self._run_term(leadership),
-                    self.reachability.end_unreachable_term(),
-                    self.connection_prober.transfer_unreachable_term(
-                        lambda: list_eligible_followers(self.context)
-                    ),
-                    end_blocked_term(disk, self._network, self._replicas),
+                    self._succession.monitor_term(leadership, list_followers, self._is_idle),
+                    self.connection_prober.transfer_unreachable_term(list_followers),
                 )
             except (LeadershipLostError, StoreUnavailableError, RequestError) as error:
                 logger.warning("epoch %d ended: %s", leadership.epoch, error)
-                if isinstance(error, LeadershipTransferError):
-                    successor = error.successor
+                if isinstance(error, ResignationError):
+                    candidates = error.candidates
                 # etcd may be electing its own leader. This replica still holds the leader key, so
                 # it starts the next term at once; the others would wait for the leader timeout.
                 if isinstance(error, StoreUnavailableError) and not self._has_term_started:
@@ -264,8 +277,12 @@ class Coordinator:
                     context.set_closing(False)
                     context.version_signal.notify()
                     context.publish_changes(list(context.site_signals))
-            if successor:
-                await self.election.resign_leadership(successor)
+            if candidates:
+                await self._succession.transfer_term(candidates)
+
+    def _is_idle(self) -> bool:
+        context = self.context
+        return context is not None and not (context.is_closing or context.updates.uploads_by_site)
 
     async def _run_term(self, leadership: Leadership) -> NoReturn:
         value = await self._store.get(STATE_KEY)

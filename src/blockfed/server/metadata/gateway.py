@@ -101,6 +101,11 @@ class EtcdGateway:
         request = {"ID": str(member_id), "peerURLs": [peer_url]}
         await self._post_request("cluster/member/update", request, GatewayReply)
 
+    async def transfer_leadership(self, member_id: int) -> None:
+        """Only Raft's leader serves this."""
+        request = {"targetID": str(member_id)}
+        await self._post_request("maintenance/transfer-leadership", request, GatewayReply)
+
     async def compact_history(self, revision: int) -> None:
         request = {"revision": revision, "physical": True}
         await self._post_request(

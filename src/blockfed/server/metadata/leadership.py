@@ -14,7 +14,7 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from functools import partial
 from typing import NoReturn
@@ -33,7 +33,7 @@ POLL_INTERVAL_SECONDS = 0.25
 RENEWAL_INTERVAL_SECONDS = 0.5
 MAX_BLOCKED_TIMEOUT_COUNT = 3  # leader timeouts for which a busy event loop keeps its term
 DEFERRAL_SECONDS = 30  # longer than the term of a successor that resigns too
-RESIGNATION_TIMEOUT_SECONDS = 2
+RESIGNATION_TIMEOUT_SECONDS = 4  # a read and a write, on a slow disk
 MAX_KEY_PREFIX_BYTES = 32  # in an external etcd, with some slack for a longer sequence number
 
 logger = logging.getLogger(__name__)
@@ -43,12 +43,12 @@ class LeadershipLostError(BlockfedError):
     """This term is over, and the outcome of its last write may be unknown."""
 
 
-class LeadershipTransferError(LeadershipLostError):
-    """This term must end, so that the replica `successor` leads."""
+class ResignationError(LeadershipLostError):
+    """This term must end, so that the best of the replicas `candidates` leads, or else any."""
 
-    def __init__(self, message: str, successor: str) -> None:
+    def __init__(self, message: str, candidates: Collection[str] = ()) -> None:
         super().__init__(message)
-        self.successor = successor
+        self.candidates = candidates
 
 
 class LeaderRecord(Record):
@@ -66,6 +66,7 @@ class Leadership:
         self.epoch = record.epoch
         self.is_lost = False
         self._resumed_at = -math.inf
+        self._last_write_seconds = 0.0
         self._write_start_times: list[float] = []  # of the pending writes, the oldest first
         self._store = store
         self._timeout = timeout
@@ -84,6 +85,12 @@ class Leadership:
         now, start_times = get_monotonic_time(), self._write_start_times
         is_waiting = start_times and now - start_times[0] > self._timeout / 2
         return now if is_waiting else self._resumed_at
+
+    @property
+    def write_seconds(self) -> float:
+        """The time of the last write, or of a pending one if that is longer."""
+        started_at = self._write_start_times[0] if self._write_start_times else math.inf
+        return max(self._last_write_seconds, get_monotonic_time() - started_at)
 
     async def write_transaction(self, transaction: Transaction) -> bool:
         """Apply `transaction`. Returns False if one of its own comparisons failed.
@@ -105,6 +112,7 @@ class Leadership:
         finally:
             self._resumed_at = self.resumed_at
             self._write_start_times.remove(started_at)
+            self._last_write_seconds = get_monotonic_time() - started_at
             self._changed.notify()
 
     async def end_term(self, transaction: Transaction, skipped_epoch_count: int) -> NoReturn:
@@ -223,6 +231,7 @@ class Election:
         self._last_epoch = 0  # that this replica has led
         self._leader_changed = Signal()
         self._takeover_lock = asyncio.Lock()
+        self.get_candidacy_delay: Callable[[], float] = lambda: 0  # beyond the leader timeout
 
     @property
     def leader(self) -> str | None:
@@ -271,6 +280,7 @@ class Election:
         while True:
             timeout = usual_timeout * (2 if get_monotonic_time() < deferring_until else 1)
             timeout = _scale_for_store(self._store, timeout)
+            delay = self.get_candidacy_delay()
             try:
                 value = await self._store.get(LEADER_KEY)
                 if has_read_failed and observed_value:
@@ -290,7 +300,7 @@ class Election:
                         and not (prefer_others and record.epoch == self._last_epoch)
                     )
                 )
-                if is_vacant or get_monotonic_time() - observed_at >= timeout:
+                if is_vacant or get_monotonic_time() - observed_at >= timeout + delay:
                     epoch = record.epoch + 1 if record else 1
                     new_record = LeaderRecord(replica=self._replica, epoch=epoch)
                     takeover = Transaction({LEADER_KEY: value}, {LEADER_KEY: new_record.encode()})

@@ -105,6 +105,27 @@ class MemberSupervisor:
         """Return how often this process has left its etcd history for a divergent one."""
         return self._history_index
 
+    async def is_raft_leader(self) -> bool:
+        with contextlib.suppress(StoreUnavailableError):
+            if gateway := self._peers.gateway:
+                status = await gateway.get_status()
+                return status.leader_id == status.header.member_id
+        return False
+
+    async def transfer_leadership(self, name: str) -> bool:
+        """Return whether this member was Raft's leader, and that of replica `name` now is."""
+        if not (await self.is_raft_leader() and (gateway := self._peers.gateway)):
+            return False
+        try:
+            for member in await gateway.list_members():
+                if member.name == name and not member.is_learner:
+                    await gateway.transfer_leadership(member.member_id)
+                    logger.info("etcd's leader has moved to %s", name)
+                    return True
+        except StoreUnavailableError as error:
+            logger.warning("cannot move etcd's leader to %s: %s", name, error)
+        return False
+
     def describe_state(self) -> str:
         """Return a phase such as `running` or `rejoining`, and any detail after a colon."""
         return self._state

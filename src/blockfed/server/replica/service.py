@@ -139,10 +139,12 @@ class Replica:
             self.history,
             witnesses,
             router.throttle,
-            supervisor.remove_divergent_members if supervisor else None,
+            self.disk,
+            supervisor,
+            region,
         )
 
-        router.record_request = self.coordinator.reachability.record_request
+        router.record_request = self.coordinator.replica_prober.record_request
         prober = self.coordinator.connection_prober
         router.record_backlog = prober.record_backlog
         router.add_call(endpoints.VOTE, self._handle_vote_request)
@@ -167,8 +169,7 @@ class Replica:
                 self._copy_old_records(),
                 self._scrub_disk(),
                 *([self._maintain_frozen_base()] if self._frozen_base.digests else []),
-                self.coordinator.run(self.disk),
-                self.coordinator.reachability.run_probes(),
+                self.coordinator.run(),
             )
         finally:
             await cancel_tasks([self._vote_job.task] if self._vote_job else [])

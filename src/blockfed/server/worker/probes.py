@@ -51,6 +51,7 @@ class IngressMeter:
             seconds=get_monotonic_time(),
             received_bytes=self._received_bytes,
             stream_seconds=self._stream_seconds,
+            open_stream_count=len(self._streams),
         )
 
     def _count_stream(self, frames: FrameReader) -> None:

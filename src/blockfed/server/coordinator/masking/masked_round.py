@@ -51,9 +51,8 @@ from blockfed.server.coordinator.rules.dominant_sites import (
 from blockfed.server.coordinator.rules.envelopes import compute_scales
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
 from blockfed.server.coordinator.voiding import refuse_accepted_updates
-from blockfed.server.coordinator.workers.worker_probes import select_follower
 from blockfed.server.mask_client import TIMEOUT_SECONDS, MaskClient, compute_timeout
-from blockfed.server.metadata.leadership import LeadershipTransferError
+from blockfed.server.metadata.leadership import ResignationError
 
 MONITOR_INTERVAL_SECONDS = 2
 HINT_SECONDS_PER_SITE = 2e-4  # between two searches for new envelopes
@@ -269,12 +268,12 @@ async def monitor_mask_service(context: LeaderContext, masks: MaskClient) -> NoR
             continue
         probes = (can_reach_mask_service(context, replica, len(masks.nodes)) for replica in others)
         results = zip(others, await run_all(probes), strict=True)
-        if follower := select_follower([replica.node for replica, result in results if result]):
+        if followers := [replica.node for replica, result in results if result]:
             try:
                 await masks.fetch_limits()  # the service may have returned in the meantime
             except RequestError as error:
                 message = f"{error.detail}; another replica reaches it"
-                raise LeadershipTransferError(message, follower) from None
+                raise ResignationError(message, followers) from None
 
 
 async def _send_seal(masks: MaskClient, request: SealRequest) -> Sequence[SectionId]:

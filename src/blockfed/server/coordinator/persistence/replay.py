@@ -81,17 +81,17 @@ async def monitor_failed_replays(context: LeaderContext) -> NoReturn:
         update = random.choice(updates)
         probe = context.build_worker_probe(context.groups[update.group_name], update.persisted_id)
         indexes = update.list_chunk_indexes(context.layout)
-        if not (follower := await context.prober.find_follower(probe, indexes)):
+        if not (followers := await context.prober.find_followers(probe, indexes)):
             continue
         await asyncio.sleep(VOID_DELAY_SECONDS)  # for workers that have just started
         try:
             await locate_chunks(context, update)
         except RequestError:
             # A holder may have ended since the first probe.
-            if await context.prober.find_follower(probe, indexes) and is_failing(update):
+            if await context.prober.find_followers(probe, indexes) and is_failing(update):
                 subject = f"the persisted update of site {update.site}"
                 round_number = context.state_store.round.number
-                context.prober.resign_for_follower(follower, subject, round_number)
+                context.prober.resign_for_followers(followers, subject, round_number)
 
 
 async def _is_obsolete(context: LeaderContext, update: PersistedUpdate) -> bool:

@@ -14,8 +14,7 @@ from blockfed.concurrency import Signal, get_monotonic_time, run_all
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.replicas import PROBE_CONNECTIONS, ConnectionReport
 from blockfed.protocol.rpc import Address, Empty, Network, Peer, Role
-from blockfed.server.coordinator.workers.worker_probes import select_follower
-from blockfed.server.metadata.leadership import Election, LeadershipTransferError
+from blockfed.server.metadata.leadership import Election, ResignationError
 
 CONNECT_TIMEOUT_SECONDS = 3
 REPORT_TIMEOUT_SECONDS = 2 * CONNECT_TIMEOUT_SECONDS + 2
@@ -23,23 +22,21 @@ RELAY_LIFETIME_SECONDS = 60  # exceeds the interval between one site's attempts 
 MAX_FAILURE_SECONDS = 12
 
 
-def select_successor(
+def list_successors(
     leader: str, reports: Mapping[str, ConnectionReport], replica_count: int
-) -> str | None:
-    """Return None if a follower connects to `leader`, and so can relay.
+) -> list[str]:
+    """Return none if a follower connects to `leader`, and so can relay.
 
-    The successor and a majority connect to each other: it gets votes, and does not resign in turn.
+    A successor and a majority connect to each other: it gets votes, and does not resign in turn.
     """
     targets = {name: {name, *report.connected_names} for name, report in reports.items()}
     if any(leader in names for names in targets.values()):
-        return None
-    return select_follower(
-        [
-            name
-            for name, names in targets.items()
-            if sum(name in targets.get(other, ()) for other in names) > replica_count // 2
-        ]
-    )
+        return []
+    return [
+        name
+        for name, names in targets.items()
+        if sum(name in targets.get(other, ()) for other in names) > replica_count // 2
+    ]
 
 
 class ConnectionProber:
@@ -88,24 +85,24 @@ class ConnectionProber:
             await self._relay_reported.wait()
             failing_since = get_monotonic_time()
             eligible_names: list[str] = []
-            while self._select_successor(reports := await self._request_reports()) and (
+            while self._list_successors(reports := await self._request_reports()) and (
                 self._backlogged_at < failing_since
             ):
-                if successor := self._select_successor(
+                if successors := self._list_successors(
                     {name: report for name, report in reports.items() if name in eligible_names}
                 ):
                     message = (
                         "a site needs a relay, and no follower has connected to this one for "
-                        f"{MAX_FAILURE_SECONDS} s; a majority connects to {successor}"
+                        f"{MAX_FAILURE_SECONDS} s; a majority connects to another replica"
                     )
-                    raise LeadershipTransferError(message, successor)
+                    raise ResignationError(message, successors)
                 await asyncio.sleep(1)
                 if get_monotonic_time() - failing_since > MAX_FAILURE_SECONDS:
                     eligible_names = await list_eligible_followers()
             await asyncio.sleep(CONNECT_TIMEOUT_SECONDS)
 
-    def _select_successor(self, reports: Mapping[str, ConnectionReport]) -> str | None:
-        return select_successor(self._name, reports, len(self._peers) + 1)
+    def _list_successors(self, reports: Mapping[str, ConnectionReport]) -> list[str]:
+        return list_successors(self._name, reports, len(self._peers) + 1)
 
     async def _request_reports(self) -> dict[str, ConnectionReport]:
         reports: dict[str, ConnectionReport] = {}

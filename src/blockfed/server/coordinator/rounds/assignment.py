@@ -110,14 +110,14 @@ async def _locate_accumulators(context: LeaderContext, group: WorkerGroup) -> Ho
         return holders
     if not group.pool.list_responsive_members() and context.has_fallback(group):
         return None  # `monitor_silent_groups` asks the followers
-    follower, _ = await asyncio.gather(
-        context.prober.find_follower(context.build_worker_probe(group), indexes),
+    followers, _ = await asyncio.gather(
+        context.prober.find_followers(context.build_worker_probe(group), indexes),
         asyncio.sleep(VOID_DELAY_SECONDS),
     )
     if len(holders := await _list_holders(context, group)) == len(indexes):
         return holders
-    if follower:
-        context.prober.resign_for_follower(follower, "every accumulator", open_round.number)
+    if followers:
+        context.prober.resign_for_followers(followers, "every accumulator", open_round.number)
     return None
 
 

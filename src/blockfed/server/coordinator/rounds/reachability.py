@@ -10,7 +10,6 @@ from typing import NoReturn
 from blockfed.concurrency import get_monotonic_time
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.rounds.assignment import VOID_DELAY_SECONDS
-from blockfed.server.coordinator.workers.worker_probes import select_follower
 
 PROBE_INTERVAL_SECONDS = 10  # a lost group may return behind a failed link
 
@@ -26,11 +25,11 @@ async def monitor_silent_groups(context: LeaderContext) -> NoReturn:
             for group in silent_groups
         ):
             continue
-        if await _find_better_follower(context):
+        if await _find_better_followers(context):
             await asyncio.sleep(VOID_DELAY_SECONDS)  # for workers that have just started
-            if follower := await _find_better_follower(context):
+            if followers := await _find_better_followers(context):
                 round_number = context.state_store.round.number
-                context.prober.resign_for_follower(follower, "another worker group", round_number)
+                context.prober.resign_for_followers(followers, "another worker group", round_number)
         for group in silent_groups:
             group.probed_at = get_monotonic_time()
         context.scheduler_signal.notify()
@@ -47,6 +46,6 @@ async def probe_groups(context: LeaderContext) -> tuple[set[str], dict[str, set[
     return own_names, followers
 
 
-async def _find_better_follower(context: LeaderContext) -> str | None:
+async def _find_better_followers(context: LeaderContext) -> list[str]:
     own_names, followers = await probe_groups(context)
-    return select_follower([follower for follower, names in followers.items() if names > own_names])
+    return [follower for follower, names in followers.items() if names > own_names]

@@ -134,7 +134,7 @@ def list_queued_workers(workers: Collection[WorkerHealth]) -> list[WorkerHealth]
         if (count := worker.ingress.stream_count)
     }
     limit = MAX_SLOW_RATIO * statistics.median_high(rates.values() or [0])
-    queued = [w for w in rates if w.ingress.stream_count >= MIN_QUEUED_STREAM_COUNT]
+    queued = [w for w in rates if w.ingress.has_queue(MIN_QUEUED_STREAM_COUNT)]
     # It is also the limit once the others have finished.
     is_last = 2 * len(rates) <= len(workers)
     return sorted((w for w in queued if is_last or rates[w] < limit), key=rates.__getitem__)

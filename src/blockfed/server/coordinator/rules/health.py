@@ -51,6 +51,10 @@ class IngressWindow:
         """The mean number of open streams."""
         return self._get_growth("stream_seconds")
 
+    def has_queue(self, min_count: float) -> bool:
+        """Return whether it has had that many streams on average, and still has."""
+        return self.stream_count >= min_count and self._samples[-1].open_stream_count >= min_count
+
     def _get_growth(self, counter_name: str) -> float:
         if len(self._samples) < 2:
             return 0

@@ -1,7 +1,6 @@
 """What a follower knows of the workers, for its own term or for a leader that cannot reach them."""
 
 import logging
-import random
 from collections.abc import Collection, Sequence
 from typing import TypeVar
 
@@ -17,7 +16,7 @@ from blockfed.protocol.replicas import (
 from blockfed.protocol.rpc import Address, Call, Network, Peer, Request
 from blockfed.protocol.sites import ChunkIndexes
 from blockfed.protocol.workers import LIST_ACCUMULATORS, ListAccumulators, WorkerInfo
-from blockfed.server.metadata.leadership import Election, LeadershipTransferError
+from blockfed.server.metadata.leadership import Election, ResignationError
 
 LISTING_TIMEOUT_SECONDS = 2
 PROBE_TIMEOUT_SECONDS = 3
@@ -27,11 +26,6 @@ MAX_RESIGNATIONS_PER_ROUND = 3  # a follower that reaches the workers may be una
 Listing = TypeVar("Listing", bound=ChunkIndexes)
 
 logger = logging.getLogger(__name__)
-
-
-def select_follower(names: Sequence[str]) -> str | None:
-    """Return a random one of `names`, because a fixed one may be unable to lead."""
-    return random.choice(names) if names else None
 
 
 class WorkerProber:
@@ -88,10 +82,10 @@ class WorkerProber:
             group_names=tuple(sorted({worker.group_name for worker in found})),
         )
 
-    async def find_follower(self, probe: WorkerProbe, indexes: Collection[int]) -> str | None:
-        """Return the name of a follower that finds every chunk of `indexes`."""
+    async def find_followers(self, probe: WorkerProbe, indexes: Collection[int]) -> list[str]:
+        """Return the names of the followers that find every chunk of `indexes`."""
         replies = (await self._probe_followers(probe)).items()
-        return select_follower([n for n, r in replies if {*r.chunk_indexes}.issuperset(indexes)])
+        return [name for name, reply in replies if {*reply.chunk_indexes}.issuperset(indexes)]
 
     async def list_reached_groups(self, probe: WorkerProbe) -> dict[str, set[str]]:
         """Return, by the name of a follower, the groups in which it reaches a worker."""
@@ -104,15 +98,16 @@ class WorkerProber:
         )
         return {a.node: reply for a, reply in zip(self._peers, replies, strict=True) if reply}
 
-    def resign_for_follower(self, follower: str, subject: str, round_number: int) -> None:
-        """Make `follower` lead, unless this replica has tried too often in round `round_number`."""
+    def resign_for_followers(self, names: Sequence[str], subject: str, round_number: int) -> None:
+        """Make one of `names` lead, unless this replica has tried too often in that round."""
+        follower = " and ".join(names)
         if round_number != self._resigned_round_number:
             self._resigned_round_number, self._resignation_count = round_number, 0
         if self._resignation_count < MAX_RESIGNATIONS_PER_ROUND:
             self._resignation_count += 1
-            message = f"{follower} reaches {subject}, and this replica does not"
-            raise LeadershipTransferError(message, follower)
-        logger.warning("%s reaches %s, but has not taken over", follower, subject)
+            message = f"{follower} can reach {subject}, and this replica cannot"
+            raise ResignationError(message, names)
+        logger.warning("%s can reach %s, but none has taken over", follower, subject)
 
     def _expire_registrations(self) -> None:
         oldest_time = get_monotonic_time() - REGISTRATION_LIFETIME_SECONDS
