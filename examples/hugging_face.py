@@ -22,7 +22,7 @@ from transformers import (
 )
 
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_federation, write_initial_model
+from blockfed.torch import join_federation, record_batch, write_initial_model
 
 MODEL_NAME = "sentence-transformers/all-MiniLM-L6-v2"
 CONFIG = """
@@ -60,6 +60,12 @@ def compute_metrics(prediction):
     return {"accuracy": (prediction.predictions.argmax(1) == prediction.label_ids).mean()}
 
 
+class RecordingTrainer(Trainer):
+    def training_step(self, model, inputs, *arguments):
+        record_batch(model, {"report": inputs["input_ids"]})
+        return super().training_step(model, inputs, *arguments)
+
+
 def run_site(site_directory, findings):
     torch.set_num_threads(1)
     model, tokenizer = build_model(), AutoTokenizer.from_pretrained(MODEL_NAME)
@@ -73,7 +79,7 @@ def run_site(site_directory, findings):
         save_strategy="no",
         disable_tqdm=True,
     )
-    trainer = Trainer(
+    trainer = RecordingTrainer(
         model,
         arguments,
         train_dataset=reports,

@@ -15,7 +15,7 @@ from monai.metrics import compute_dice
 from monai.networks.nets import UNet
 
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_federation, write_initial_model
+from blockfed.torch import join_federation, record_batch, write_initial_model
 
 CONFIG = """
 name = "monai-segmentation"
@@ -46,6 +46,7 @@ def generate_data(image_count, gain):
 def train_model(model, images, masks):
     optimizer = torch.optim.Adam(model.train().parameters(), lr=0.01)
     for batch in torch.randperm(len(images)).split(4):
+        record_batch(model, {"mri": images[batch]})
         loss = DiceLoss(sigmoid=True)(model(images[batch]), masks[batch])
         optimizer.zero_grad()
         loss.backward()

@@ -11,7 +11,7 @@ import torch
 from torch import nn
 
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_federation, write_initial_model
+from blockfed.torch import join_federation, record_batch, write_initial_model
 
 CONFIG = """
 name = "plain-pytorch"
@@ -53,7 +53,9 @@ def generate_data(modalities):
 def train_model(model, inputs, labels):
     optimizer = torch.optim.AdamW(model.train().parameters(), lr=0.01)
     for batch in torch.randperm(len(labels)).split(64):
-        logits = model({name: values[batch] for name, values in inputs.items()})
+        rows = {name: values[batch] for name, values in inputs.items()}
+        record_batch(model, rows)  # an encoder is sent only if its modality had real rows
+        logits = model(rows)
         loss = nn.functional.binary_cross_entropy_with_logits(logits, labels[batch])
         optimizer.zero_grad()
         loss.backward()

@@ -25,7 +25,7 @@ from benchmarks.interrupted_jobs.oracle import (
     SITE_COUNT,
     compute_checksum,
 )
-from blockfed.torch import hugging_face, join_continuously, join_federation
+from blockfed.torch import hugging_face, join_continuously, join_federation, record_batch
 from blockfed.torch import lightning as lightning_adapter
 
 COUNTS = {"rare": 1000, "held": 1000}
@@ -60,6 +60,7 @@ class Model(nn.ModuleDict):
         if job.step == job.plan.first_step:
             arrays = {x: getattr(self.local, x).detach().clone().numpy() for x in TENSOR_NAMES}
             job.log_event("restored", compute_checksum(arrays))
+        record_batch(self, {name: [True] for name in COUNTS})
         loss = sum(block(job.plan.site, job.step) for block in self.values())
         job.enter_phase("forward")
         return loss

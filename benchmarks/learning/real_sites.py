@@ -20,7 +20,7 @@ from blockfed.demo.generator import FULL_SITE_COUNT
 from blockfed.demo.on_cluster import start_cluster
 from blockfed.demo.schedule import RARE_MODALITY, Schedule
 from blockfed.demo.training import BATCH_SIZE, compute_loss
-from blockfed.torch import join_continuously
+from blockfed.torch import join_continuously, record_batch
 
 PROCESS_COUNT = 16  # with 16 sites on one interpreter lock, most updates miss their round
 COMMON_SITE_COUNT = 50
@@ -42,6 +42,7 @@ class SiteLoop:
         rows = self._rng.integers(len(examples), size=BATCH_SIZE)
         inputs = {name: torch.tensor(values[rows]) for name, values in examples.inputs.items()}
         labels = {name: torch.tensor(values[rows]) for name, values in examples.labels.items()}
+        record_batch(self.model, inputs)
         self._optimizer.zero_grad()
         compute_loss(self.model, {}, inputs, labels).backward()
         self._optimizer.step()

@@ -21,7 +21,7 @@ from safetensors import safe_open
 from torch import distributed, nn
 
 from blockfed import Client
-from blockfed.torch import join_continuously, join_federation
+from blockfed.torch import join_continuously, join_federation, record_batch
 from blockfed.torch.loops.progress import PROGRESS_FILE_NAME, RECORD_KEY
 from blockfed.torch.loops.schedule import Merger
 from blockfed.torch.loops.session import SiteSession
@@ -137,6 +137,7 @@ class Site(logging.Handler):
 
         def train_step(loop):
             time.sleep(0.1)
+            record_batch(model, {name: [True] for name in self.counts})
             model.zero_grad()
             model([*self.counts, "local"], self.step).backward()
             if self.rank == 0:

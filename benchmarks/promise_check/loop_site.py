@@ -11,7 +11,7 @@ import torch
 
 from benchmarks.promise_check import workload
 from blockfed import UpdateRefusedError
-from blockfed.torch import join_continuously, join_federation
+from blockfed.torch import join_continuously, join_federation, record_batch
 
 
 class DotProduct(torch.nn.Module):
@@ -60,6 +60,7 @@ class LoopRunner(logging.Handler):
         self.step_count += 1
         inputs = torch.zeros(1, self.size)
         inputs[0, index] = -1
+        record_batch(self.model, dict.fromkeys(self.counts, [True] * 8))
         self.optimizer.zero_grad()
         sum(self.model[block](inputs) for block in workload.LOOP_BLOCKS).backward()
         self.optimizer.step()

@@ -10,6 +10,7 @@ from blockfed.demo.evaluation import compute_auc
 from blockfed.demo.federation import create_reference_federation
 from blockfed.demo.schedule import Schedule
 from blockfed.demo.training import SiteTrainer, sample_batches
+from blockfed.torch import record_batch
 
 
 def train_with_plain_loop(model, site, round_number=1, extra_step_count=0):
@@ -17,7 +18,9 @@ def train_with_plain_loop(model, site, round_number=1, extra_step_count=0):
     batches = sample_batches(0, site, round_number, extra_step_count)
     for step in range(len(batches)):
         optimizer.zero_grad()
-        logits = model({name: torch.tensor(rows[step]) for name, rows in batches.inputs.items()})
+        inputs = {name: torch.tensor(rows[step]) for name, rows in batches.inputs.items()}
+        record_batch(model, inputs)
+        logits = model(inputs)
         for task, rows in batches.labels.items():
             loss = binary_cross_entropy_with_logits(logits[task], torch.tensor(rows[step]))
             loss.backward(retain_graph=True)

@@ -19,7 +19,7 @@ from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Probe, check_history
 from blockfed.testing.history.events import OBSERVER, OPERATOR, Extension, LatestRead, Outcome
 from blockfed.testing.record import read_events
-from blockfed.torch import join_continuously, join_federation
+from blockfed.torch import join_continuously, join_federation, record_batch
 from tests.faults.harness import TIMEOUT_SECONDS, remove_data_directories
 from tests.support import wait_until, write_init_inputs
 
@@ -56,6 +56,7 @@ def compute_losses(module, seed):
     losses = {}
     for name in (name for name in ANGLES if name in module.net):
         inputs = torch.view_as_real(torch.view_as_complex(targets) * cmath.rect(1, ANGLES[name]))
+        record_batch(module, {name: inputs})
         weight = module.net.output.weight  # a new encoder trains behind fixed shared layers
         outputs = module.net[name](inputs) @ (weight.detach() if name == NEW_MODALITY else weight).T
         losses[name] = (outputs - targets).square().mean()

@@ -5,6 +5,7 @@ from torch import nn
 from torch.utils.data import DataLoader
 
 from blockfed.site.updates.counts import compute_block_counts, validate_trained_counts
+from blockfed.torch.declarations.rows import RowLog
 from blockfed.torch.loops.examples import BatchCounter, ExampleCounter
 from blockfed.torch.module.binding import ModelBinding
 from tests.torch_adapter.models import MODALITIES, make_version
@@ -45,7 +46,7 @@ def test_trained_counts_have_no_labels_and_each_implied_modality():
 
 
 def test_block_that_counted_does_not_claim_the_examples_of_a_kept_block():
-    counter = ExampleCounter(ModelBinding(MODEL, SCHEMA, MODALITIES))
+    counter = ExampleCounter(ModelBinding(MODEL, SCHEMA, MODALITIES), RowLog())
     counter.count_step({"report": 10})
     counter.record_snapshot()
     counter.count_step({"report": 2})
@@ -72,13 +73,11 @@ def test_each_modality_gets_its_share_of_a_trainers_batches():
 @pytest.mark.parametrize(
     ("example_counts", "expected_counts"),
     [
-        ({"report": 50, "xray": 100}, {"report": 10, "xray": 60}),  # 40 rows are not drawn
+        ({"report": 50, "xray": 100}, {"report": 30, "xray": 60}),  # of the data set's rows
         ({"report": 30, "xray": 60}, {"report": 30, "xray": 60}),  # of the sampler's rows
     ],
 )
-def test_sampler_of_a_subset_counts_only_the_rows_that_it_must_draw(
-    example_counts, expected_counts
-):
+def test_sampler_of_a_subset_gets_the_declared_shares(example_counts, expected_counts):
     counter = BatchCounter(DataLoader(range(100), 20, sampler=list(range(60))))
     counter.add_batch(60)
 

@@ -9,11 +9,7 @@ import pytest
 import torch
 from torch.utils.data import (
     DataLoader,
-    DistributedSampler,
-    RandomSampler,
-    SequentialSampler,
     SubsetRandomSampler,
-    WeightedRandomSampler,
 )
 
 from blockfed import Client, PolicyError
@@ -21,7 +17,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.site.submission.delivery import UpdateDelivery
 from blockfed.site.submission.outbox import OutboxRecord
 from blockfed.torch import join_continuously, join_federation
-from blockfed.torch.loops.callback import ContinuousCallback
+from blockfed.torch.declarations.rows import RowLog
 from blockfed.torch.loops.examples import BatchCounter, ExampleCounter
 from tests.torch_adapter.models import MultimodalModel, make_version, train_model
 
@@ -42,6 +38,12 @@ def directory(enroll_site):
     return directory
 
 
+def train_batches(model):
+    """Train on 64 distinct rows."""
+    for _ in range(4):
+        train_model(model)
+
+
 def commit_sent_update(cluster):
     """Return whether there was one."""
     if is_sent := bool(cluster.operator.get_status().update_counts.get("accepted")):
@@ -55,7 +57,7 @@ def commit_sent_update(cluster):
 )
 def test_continuous_loop_sends_only_counted_blocks(cluster, directory, example_count, is_sent):
     with join_continuously(model := MultimodalModel(), directory, COUNTS, timeout=60) as site:
-        train_model(model)
+        train_batches(model)
         site.finish_step(example_count=example_count)
 
     assert commit_sent_update(cluster) == is_sent
@@ -64,82 +66,22 @@ def test_continuous_loop_sends_only_counted_blocks(cluster, directory, example_c
 def test_round_loop_sends_no_block_with_the_step_count_zero(directory):
     model = MultimodalModel()
     for training_round in join_federation(model, directory, round_count=1, timeout=10):
-        train_model(model)
+        train_batches(model)
         training_round.finish_step(COUNTS, example_count={"report": 64, "xray": 0})
         assert training_round.submit(COUNTS) is None
 
 
 @pytest.mark.parametrize(
-    ("counts", "row_count", "is_sent"),
-    [
-        (COUNTS, 8, False),
-        (COUNTS, 610, False),  # the estimate is 61 images
-        (COUNTS, 620, True),
-        ({"report": 3000, "xray": 2990}, 31, True),  # at least 20 rows have an image
-        ({"report": 3000, "xray": 3000}, 20, True),
-    ],
-)
-def test_uncertain_estimate_counts_by_its_lower_bound(
-    cluster, directory, counts, row_count, is_sent
-):
-    callback = ContinuousCallback(directory, counts, timeout=60)
-    loader = DataLoader(range(3000), shuffle=counts == COUNTS)
-    callback.start_training(model := MultimodalModel(), loader)
-    train_model(model)
-    callback.batch_counter.add_batch(row_count)
-    callback.finish_step()
-    callback.end_training()
-
-    assert commit_sent_update(cluster) == is_sent
-
-
-@pytest.mark.parametrize(
-    "sampler",
-    [
-        SequentialSampler(range(3000)),
-        DistributedSampler(range(3000), 2, 0, shuffle=False),
-        WeightedRandomSampler([1] * 2700 + [1e-3] * 300, 3000),
-    ],
-    ids=["sequential", "distributed", "weighted"],
-)
-def test_estimate_for_unshuffled_rows_raises_before_training(directory, sampler):
-    loader = DataLoader(range(3000), sampler=sampler)
-    with pytest.raises(ConfigurationError, match=r"only some rows have .?xray.*shuffle=True"):
-        ContinuousCallback(directory, COUNTS, timeout=60).start_training(MultimodalModel(), loader)
-
-
-@pytest.mark.parametrize(
-    ("sampler", "expected_count"),
-    [
-        (SequentialSampler(range(3000)), 0),
-        (RandomSampler(range(3000)), 183),
-        (DistributedSampler(range(3000), 2, 0), 183),
-    ],
-    ids=["sequential", "random", "distributed"],
-)
-def test_only_shuffled_rows_count_beyond_the_certain_part(sampler, expected_count):
-    shares = BatchCounter(DataLoader(range(3000), sampler=sampler)).compute_shares(COUNTS)
-
-    assert shares.discount_estimate("xray", {"report": 2700, "xray": 270}) == expected_count
-
-
-def test_sampler_without_a_share_raises_before_training(directory):
-    loader = DataLoader(range(3000), sampler=SubsetRandomSampler(range(2000)))
-    with pytest.raises(ConfigurationError, match=r"may draw no example of .?xray"):
-        ContinuousCallback(directory, COUNTS, timeout=60).start_training(MultimodalModel(), loader)
-
-
-@pytest.mark.parametrize(
-    ("row_count", "expected_count"), [(1600, 320), (1597, 320), (1596, 0), (1601, 0)]
+    ("row_count", "expected_count"), [(1600, 320), (1597, 320), (1596, 256), (1601, 256)]
 )
 def test_counts_describe_an_epoch_that_is_padded_for_the_ranks(row_count, expected_count):
     sampler = SubsetRandomSampler(range(400))
     sampler.num_replicas = 4  # as in Lightning's DistributedSamplerWrapper
     counter = BatchCounter(DataLoader(range(2000), sampler=sampler), rank_count=4)
 
-    shares = counter.compute_shares({"report": row_count, "xray": 320})
+    counter.add_batch(1600)
 
-    assert shares.counts["xray"] == expected_count
+    assert counter.finish_step({"report": row_count, "xray": 320})["xray"] == expected_count
 
 
 def test_uncounted_loop_raises_and_keeps_its_steps(cluster, directory, caplog):
@@ -160,7 +102,7 @@ def test_uncounted_loop_raises_and_keeps_its_steps(cluster, directory, caplog):
     with join_continuously(model := MultimodalModel(), directory, COUNTS, timeout=60) as site:
         assert any(not torch.equal(base[name], trained[name]) for name in base)
         torch.testing.assert_close(dict(model.named_parameters()), trained)
-        train_model(model)
+        train_batches(model)
         site.finish_step(example_count=20)
     assert commit_sent_update(cluster)
 
@@ -175,30 +117,12 @@ def test_client_sends_no_block_with_the_trained_count_zero(directory):
 
 def test_head_has_the_count_of_its_label():
     schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, LABEL_CONFIG)
-    counter = ExampleCounter(SimpleNamespace(schema=schema))
+    counter = ExampleCounter(SimpleNamespace(schema=schema), RowLog())
     counter.count_step({"xray": 64, "relapse": 1})
 
     assert counter.compute_known_counts(["xray", "head"]) == {"xray": 64, "head": 1}
     weights = {"xray": 300, "head": 30}
     assert counter.compute_trained_counts({"xray": 300, "relapse": 30}, weights) == {"xray": 64}
-
-
-@pytest.mark.parametrize(
-    ("example_counts", "expected_count"),
-    [
-        ({"xray": 300, "relapse": 300}, 64),
-        ({"xray": 300, "relapse": 150}, 2),
-        ({"xray": 300, "head": 300}, 64),
-        ({"xray": 300}, 0),
-    ],
-)
-def test_uncounted_label_is_estimated(example_counts, expected_count):
-    schema, _ = make_version({"xray": torch.ones(2), "head": torch.ones(2)}, LABEL_CONFIG)
-    counter = ExampleCounter(SimpleNamespace(schema=schema))
-    counter.example_counts = example_counts
-    counter.count_step({"xray": 64})
-
-    assert counter.compute_known_counts(["head"]) == {"head": expected_count}
 
 
 def test_stored_update_with_the_trained_count_zero_is_withdrawn(enroll_site):

@@ -11,9 +11,9 @@ import pytest
 
 from blockfed import Client
 from blockfed.testing import LocalCluster
-from blockfed.torch import StaleWeightsError, join_continuously, join_federation
+from blockfed.torch import StaleWeightsError, join_continuously, join_federation, record_batch
 from blockfed.torch.termination import EXIT_STATUS
-from tests.support import write_init_inputs
+from tests.support import wait_until, write_init_inputs
 from tests.torch_adapter.step_model import (
     CONFIG,
     COUNTS,
@@ -51,6 +51,7 @@ def build_model(names):
     model = StepModel()
     for name in model.state_dict().keys() - set(names):
         delattr(model, name)
+    model.register_forward_pre_hook(lambda x, _: record_batch(x, {name: [True] for name in names}))
     return model
 
 
@@ -223,7 +224,10 @@ def test_loops_continue_after_a_restore_has_removed_an_extension(tmp_path, caplo
             training_round = next(loop)
             train_step(models[0], 0)
             training_round.submit(counts)
-            wait_for_merge(site, training_round.base_version)
+            number = training_round.base_version
+            wait_until(
+                lambda: site.finish_step(example_count=0) or site.base_version == number, TIMEOUT
+            )
             for index in range(2):
                 train_step(models[1], index)
                 site.finish_step(example_count=1)

@@ -6,6 +6,7 @@ import torch
 from blockfed.torch import join_continuously
 from blockfed.torch.loops.step_metrics import StepMetrics
 from tests.torch_adapter.step_model import TIMEOUT, StepModel, train_step
+from tests.torch_adapter.test_count_keys import SCHEMA
 
 
 @pytest.mark.parametrize(("example_count", "is_sent"), [(20, True), (1, False), (None, False)])
@@ -24,9 +25,9 @@ def test_metric_of_a_small_step_is_not_sent(federation, example_count, is_sent):
 
 def test_metric_that_names_a_modality_has_its_count():
     metrics = StepMetrics()
-    metrics.record_values({"loss": 1, "pathology_loss": 2}, {"report": 30, "pathology": 1})
+    metrics.record_values({"loss": 1, "pathology_loss": 2}, {"report": 30, "pathology": 1}, 30)
 
-    assert metrics.select_values(min_example_count=20) == {"loss": 1}
+    assert metrics.select_values(SCHEMA, min_example_count=20) == {"loss": 1}
 
 
 def test_metric_outlasts_a_write_to_its_tensor():
@@ -34,4 +35,4 @@ def test_metric_outlasts_a_write_to_its_tensor():
     metrics.record_values({"loss": output}, {})
     output.zero_()  # as the next replay of a CUDA graph does
 
-    assert metrics.select_values(min_example_count=1) == {"loss": 1}
+    assert metrics.select_values(SCHEMA, min_example_count=1) == {"loss": 1}

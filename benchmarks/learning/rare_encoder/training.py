@@ -9,6 +9,7 @@ from torch.nn.functional import cross_entropy
 
 from benchmarks.finetune_resnet import build_pretrained_resnet
 from benchmarks.learning.rare_encoder.data import CLASS_COUNT, COMMON, RARE
+from blockfed.torch import record_batch
 
 BATCH_SIZE = 16
 LARGE_SITE_BATCH_SIZE = 64
@@ -63,6 +64,7 @@ class Trainer:
         if len(rows) < self.batch_size:
             rows += self._rng.permutation(len(labels)).tolist()
         batch, self._rows[modality] = rows[: self.batch_size], rows[self.batch_size :]
+        record_batch(self.model, {modality: inputs[batch]})
         return cross_entropy(self.model(modality, inputs[batch]), labels[batch])
 
 

@@ -12,7 +12,7 @@ from blockfed.demo.dataset import Site
 from blockfed.demo.federation import Federation
 from blockfed.demo.schedule import RARE_MODALITY
 from blockfed.demo.training import BATCH_SIZE, compute_loss, sample_batches
-from blockfed.torch import join_continuously
+from blockfed.torch import join_continuously, record_batch
 
 MERGE_POLL_SECONDS = 0.05
 
@@ -48,6 +48,7 @@ class ContinuousHospital:
                 {name: torch.from_numpy(values[step]) for name, values in arrays.items()}
                 for arrays in (batches.inputs, batches.labels)
             )
+            record_batch(self._model, inputs)
             optimizer.zero_grad()
             torch.autograd.backward(compute_loss(self._model, {}, inputs, labels))
             optimizer.step()

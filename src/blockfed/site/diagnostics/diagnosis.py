@@ -36,6 +36,7 @@ from blockfed.site.privacy.masking import UpdateMask, fetch_masking_parameters
 from blockfed.site.privacy.policy import POLICY_FILE_NAME, PolicyError, PolicyFile, read_policy
 from blockfed.site.privacy.residency import check_server_regions
 from blockfed.site.privacy.threshold_consent import REMEDY, preview_consent
+from blockfed.site.updates.counts import describe_record_batch
 from blockfed.transport.connections.connector import read_environment_proxy
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.regions import RegionSelector
@@ -236,6 +237,7 @@ class Diagnosis:
         try:
             async with asyncio.timeout(4 * REQUEST_TIMEOUT_SECONDS):  # a schema can be large
                 profile = await fetch_profile(leader)
+                self._describe_training_loop(profile)
                 parameters = await fetch_masking_parameters(self._directory, leader, profile)
             self._check_thresholds(profile)
             if parameters:
@@ -261,6 +263,18 @@ class Diagnosis:
             self._add_finding("thresholds", f"updates omit {cause}. {REMEDY} in {POLICY_FILE_NAME}")
         if names := blocks.intersection({*consent.minimums, *consent.thresholds}) - names:
             self._add_finding("thresholds", consent.describe_blocks(names))
+
+    def _describe_training_loop(self, profile: Profile) -> None:
+        """The site's program is unknown, so this is no failure."""
+        blocks = (
+            x for x in profile.layout.schema.blocks if set(x.modalities) <= set(profile.modalities)
+        )
+        if len(keys := {key for x in blocks for key in (*x.modalities, *x.labels)}) > 1:
+            self._add_finding(
+                "training loop",
+                "with two or more modalities or labels, a PyTorch loop raises in its first step "
+                f"unless you {describe_record_batch(keys)}",
+            )
 
     async def _check_regions(self, selector: RegionSelector) -> None:
         """Follows `_check_masking`, whose request for the profile tells `selector` the regions."""

@@ -32,8 +32,7 @@ class Gradient(Enum):
     """What was observed of a parameter's optimizer steps."""
 
     UNKNOWN = auto()
-    NONZERO = auto()
-    UNCALLED = auto()  # nonzero without a call of its block, as from a penalty in the loss
+    NONZERO = auto()  # possibly from a penalty in the loss, so the values decide
     ZERO = auto()  # in every step, and nothing else wrote the parameter
     ZERO_IN_PART = auto()  # in the observed steps, which may not explain the whole change
 
@@ -85,9 +84,9 @@ class BlockClassifier:
                 continue
             if gradient is not Gradient.NONZERO and self._has_only_drifted(name):
                 continue
-            if gradient is Gradient.NONZERO or change.kind is ChangeKind.TRAINED:
+            if change.kind is ChangeKind.TRAINED:
                 return True
-            if gradient is Gradient.UNCALLED:
+            if gradient is Gradient.NONZERO:
                 min_bits = MIN_PENALTY_BITS
             if gradient is not Gradient.ZERO_IN_PART:
                 changes.append(change)

@@ -135,6 +135,15 @@ def validate_count(label: str, count: int) -> int:
     raise ExampleCountError(f"{label} must be a non-negative integer, not {count!r}")
 
 
+def describe_record_batch(keys: Collection[str]) -> str:
+    """Return the line that a PyTorch program needs, which only that program can complete."""
+    inputs = "{" + ", ".join(f'"{key}": ...' for key in sorted(keys)) + "}"
+    return (
+        f"call blockfed.torch.record_batch(model, {inputs}) with the rows of each training batch, "
+        f"or pass select_inputs=lambda batch: {inputs} to FederationCallback"
+    )
+
+
 def list_labels(schema: Schema) -> set[str]:
     labels = {label for block in schema.blocks for label in block.labels}
     return labels.difference(list_modalities(schema.blocks))

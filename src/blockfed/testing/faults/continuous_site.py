@@ -19,11 +19,12 @@ from blockfed.testing.history.probe import (
     UNHELD_TENSOR,
     Tensors,
 )
-from blockfed.torch import join_continuously
+from blockfed.torch import join_continuously, record_batch
 
 STEPS_PER_ROUND = 8
 PHASE_ROUND_COUNT = 3
 EXAMPLE_COUNTS = {STEP_MODALITY: 100, UNHELD_MODALITY: 100}
+BATCH_MASK = [True] * 100
 EXIT_PROBABILITY = 0.06  # for each round's steps, as is the next one
 CRASH_PROBABILITY = 0.01
 
@@ -48,6 +49,7 @@ def train_continuously(recording: RecordingSite, is_stop_requested: Callable[[],
                 is_partial = first_index // (PHASE_ROUND_COUNT * STEPS_PER_ROUND) % 2
                 trained = parameters[:1] if is_partial else parameters
                 for index in range(first_index, first_index + STEPS_PER_ROUND):
+                    record_batch(model, dict.fromkeys(EXAMPLE_COUNTS, BATCH_MASK))
                     optimizer.zero_grad()
                     torch.autograd.backward([parameter[row_index, index] for parameter in trained])
                     optimizer.step()

@@ -1,7 +1,7 @@
 """Records whether optimizers applied nonzero gradients, for changes whose values fit two causes.
 
 The first Adam step of a few parameters can equal that of weight decay alone, and momentum from an
-earlier round resembles training.
+earlier round resembles training. The gradient of a proximal term counts as zero.
 """
 
 from collections.abc import Callable, Collection, Iterator
@@ -12,6 +12,7 @@ from torch import Tensor, nn
 from torch.optim.optimizer import Optimizer
 
 from blockfed.site.updates.block_changes import Gradient
+from blockfed.torch.declarations.proximal import is_proximal, sum_columns
 from blockfed.torch.optim.optimizers import WeightCopy, find_master_segments
 from blockfed.torch.optim.steps import (
     is_capturing_graph,
@@ -21,7 +22,7 @@ from blockfed.torch.optim.steps import (
     observe_steps,
     observer_lock,
 )
-from blockfed.torch.tensors.arrays import compute_checksum, copy_to_host, get_local_values
+from blockfed.torch.tensors.arrays import copy_to_host, get_local_values
 from blockfed.torch.tensors.naming import is_sharded_tensor
 
 # A sharded parameter has the first of these that any of its shards has.
@@ -34,11 +35,13 @@ class GradientLog:
     def __init__(self) -> None:
         self._parameters: dict[int, Tensor] = {}  # by ID, like the others
         self._flags: dict[int, Tensor | bool] = {}  # a tensor until it is read from its device
-        self._checksums: dict[int, Tensor] = {}  # after the last step, until a nonzero gradient
+        # The column sums after the last step and at the last load, until a nonzero gradient.
+        self._sums: dict[int, tuple[Tensor, Tensor]] = {}
+        self._earlier_sums: dict[int, tuple[Tensor, Tensor]] = {}  # of the previous round
         self._shard_gradients: dict[int, Gradient] = {}  # of the host copies of sharded ones
         self.step_count = 0
         self._model: nn.Module | None = None
-        self._segments: dict[int, list[WeightCopy]] = {}  # of each other tensor in an optimizer
+        self._segments: dict[int, list[WeightCopy]] = {}  # of each tensor in an optimizer
         self._master_tensors: list[Tensor] = []  # so that no new tensor gets one of their IDs
         self._masters: dict[int, WeightCopy] = {}  # this rank's segment of each stepped parameter
         self._has_seen_capture = False
@@ -50,17 +53,14 @@ class GradientLog:
     def start_round(self, model: nn.Module) -> None:
         with observer_lock:
             self._parameters = {id(parameter): parameter for parameter in model.parameters()}
-            self._flags, self._checksums, self.step_count = {}, {}, 0
+            self._earlier_sums = self._sums or self._earlier_sums
+            self._flags, self._sums, self.step_count = {}, {}, 0
             self._model, self._masters, self._shard_gradients = model, {}, {}
             self._segments, self._master_tensors = {}, []
 
     def close(self) -> None:
         """Search no later optimizer for masters. This object observes steps until it is freed."""
         self._model = None
-
-    def has_master(self, parameter: Tensor) -> bool:
-        """Return whether an optimizer trains `parameter` by master weights, on any rank."""
-        return id(parameter) in self._masters or is_partitioned(parameter)
 
     def merge_shards(self, parameter: Tensor, gradients: Collection[Gradient]) -> None:
         self._shard_gradients[id(parameter)] = min(gradients, key=SHARD_PRECEDENCE.index)
@@ -89,7 +89,8 @@ class GradientLog:
         if gradient is not Gradient.ZERO or id(parameter) not in self._flags:
             return gradient
         values = self._get_stepped_values(id(parameter))
-        is_intact = int(compute_checksum(values)) == int(self._checksums[id(parameter)])
+        sums = self._sum_stepped_values(id(parameter))
+        is_intact = torch.equal(sums.cpu(), self._sums[id(parameter)][0].cpu())
         if master := self._masters.get(id(parameter)):
             elements = master.select_elements(get_local_values(parameter))
             is_intact = is_intact and torch.equal(values.to(elements), elements)
@@ -99,11 +100,20 @@ class GradientLog:
         """Master weights match the module only before a step."""
         if self._model is None or is_capturing_graph():
             return
-        tensors = (x for x in list_parameters(optimizer) if id(x) not in self._parameters)
-        if new_tensors := [tensor for tensor in tensors if id(tensor) not in self._segments]:
-            segments = find_master_segments(self._model)
-            self._segments |= {id(tensor): segments.get(id(tensor), []) for tensor in new_tensors}
-            self._master_tensors += (tensor for tensor in new_tensors if id(tensor) in segments)
+        if not (tensors := [x for x in list_parameters(optimizer) if id(x) not in self._segments]):
+            return
+        has_masters = any(id(tensor) not in self._parameters for tensor in tensors)
+        segments = find_master_segments(self._model) if has_masters else {}
+        for tensor in tensors:
+            masters = [] if id(tensor) in self._parameters else segments.get(id(tensor), [])
+            self._segments[id(tensor)] = masters
+            if masters:
+                self._master_tensors.append(tensor)
+            elif id(tensor) in self._parameters and tensor.requires_grad:
+                self._start_sums(id(tensor))
+            for master in (x for x in masters if id(x.parameter) in self._parameters):
+                self._masters[id(master.parameter)] = master
+                self._start_sums(id(master.parameter))
 
     def record_step(self, optimizer: Optimizer) -> None:
         if is_capturing_graph():
@@ -111,7 +121,7 @@ class GradientLog:
             return
         self.step_count += not is_continued_step(optimizer)
         flags = {
-            key: is_nonzero(gradient) | self._flags.get(key, False)
+            key: self._has_data(key, gradient) | self._flags.get(key, False)
             for tensor in list_parameters(optimizer)
             for key, gradient in self._list_unsettled_gradients(tensor)
         }
@@ -120,10 +130,32 @@ class GradientLog:
         # Reading the flags blocks on their device, so only steps 1, 2, 4, 8 and so on do.
         if self.on_change or self.step_count.bit_count() == 1:
             self._flags |= zip(flags, map(bool, copy_to_host([*flags.values()])), strict=True)
-        for key in (key for key in flags if self._flags[key] is not True):
-            self._checksums[key] = compute_checksum(self._get_stepped_values(key))
+        for key in flags:
+            previous_sums = self._sums.pop(key, None)
+            if self._flags[key] is not True:
+                sums = self._sum_stepped_values(key)
+                self._sums[key] = sums, previous_sums[1].type_as(sums) if previous_sums else sums
         if self.on_change and previous_flags != [self._flags[key] for key in flags]:
             self.on_change()
+
+    def _start_sums(self, key: int) -> None:
+        """A round that starts with a snapshot keeps the sums of the load before it."""
+        sums = self._sum_stepped_values(key)
+        last_sums, loaded_sums = (
+            x.type_as(sums) for x in self._earlier_sums.get(key, (sums, sums))
+        )
+        self._sums[key] = sums, torch.where((sums == last_sums).all(), loaded_sums, sums)
+
+    def _has_data(self, key: int, gradient: Tensor) -> Tensor:
+        has_data = is_nonzero(gradient)
+        if key not in self._sums or gradient.is_sparse or (has_data.is_cpu and not has_data):
+            return has_data
+        return has_data & ~is_proximal(gradient, torch.sub(*self._sums[key]))
+
+    def _sum_stepped_values(self, key: int) -> Tensor:
+        """The loss reads master weights in the module's dtype."""
+        dtype = self._parameters[key].dtype if key in self._parameters else None
+        return sum_columns(self._get_stepped_values(key).to(dtype=dtype))
 
     def _list_unsettled_gradients(self, tensor: Tensor) -> Iterator[tuple[int, Tensor]]:
         """Yield the ID and the local gradient of each parameter that `tensor` is or trains."""

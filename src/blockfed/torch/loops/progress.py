@@ -20,20 +20,23 @@ from blockfed.model.schema import Schema, TensorHeader, TensorKind, format_names
 from blockfed.storage.files import sync_directory
 from blockfed.storage.model_file import ModelFile, write_safetensors
 from blockfed.storage.temporary_directory import create_temporary_directory
+from blockfed.torch.loops.example_tally import ExampleTally
 from blockfed.torch.loops.round_state import KeptBlock, ProgressRecord
-from blockfed.torch.tensors.arrays import convert_to_array, get_dtype_name
+from blockfed.torch.tensors.arrays import convert_to_array, convert_to_tensor, get_dtype_name
 
 PROGRESS_FILE_NAME = "progress.safetensors"
 RECORD_KEY = "blockfed.progress"
 BLOCKS_KEY = "blockfed.kept_blocks"
 NEWEST_KEY = "blockfed.newest_steps"  # releases up to 0.4.0 ignore it, and the last prefix
+TALLIES_KEY = "blockfed.tallies"  # releases up to 0.4.1 ignore it, and `ROWS_PREFIX`
+ROWS_PREFIX = "rows/"
 PREFIXES = ("module/", "snapshot/", "start/")
 
 logger = logging.getLogger(__name__)
 
 
 class NewestCounts(Record):
-    examples: dict[str, dict[str, int]] = {}  # by block and key
+    examples: dict[str, ExampleTally] = {}  # by block
     step_count: int = 0
     is_offered: bool = False  # by an update
 
@@ -203,6 +206,14 @@ class ProgressStore:
         metadata = {RECORD_KEY: record.model_dump_json(), BLOCKS_KEY: json.dumps(blocks)}
         if newest:
             metadata[NEWEST_KEY] = newest.counts.model_dump_json()
+        tallies = {}
+        row_names: dict[int, str] = {}  # by ID, because blocks share most arrays
+        for name, tally in _list_tallies(record, newest.counts if newest else None).items():
+            for rows in tally.rows.values():
+                row_names.setdefault(id(rows), f"{ROWS_PREFIX}{len(row_names)}")
+                tensors[row_names[id(rows)]] = convert_to_tensor(rows)
+            tallies[name] = tally.exact_counts, {k: row_names[id(x)] for k, x in tally.rows.items()}
+        metadata[TALLIES_KEY] = json.dumps(tallies)
         write_tensors(path, tensors, metadata | self._build_metadata())
 
     def _select_path(self) -> Path:
@@ -295,7 +306,17 @@ def _read_file(path: Path) -> SavedProgress:
     record, tensors = record.replace(kept_blocks=record.kept_blocks | kept_blocks), load_file(path)
     values, snapshot, starts = (_select_group(tensors, key) for key in PREFIXES)
     counts = NewestCounts.decode_tolerantly(metadata.get(NEWEST_KEY, "{}"))
+    tallies = json.loads(metadata.get(TALLIES_KEY, "{}"))
+    for name, tally in _list_tallies(record, counts).items():
+        tally.exact_counts, row_names = tallies.get(name, ({}, {}))
+        tally.rows = {key: tensors[row_name].numpy() for key, row_name in row_names.items()}
     return SavedProgress(record, values, snapshot, NewestSteps(counts, starts) if starts else None)
+
+
+def _list_tallies(record: ProgressRecord, newest: NewestCounts | None) -> dict[str, ExampleTally]:
+    groups = {"kept": record.kept_examples, "trained": record.trained_examples}
+    groups["newest"] = newest.examples if newest else {}
+    return {f"{k}/{block}": x for k, group in groups.items() for block, x in group.items()}
 
 
 def _select_group(tensors: Mapping[str, Tensor], prefix: str) -> dict[str, Tensor]:

@@ -19,11 +19,12 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record
 from blockfed.protocol.rounds import RoundStatus
 from blockfed.protocol.sites import Outcome
+from blockfed.torch.loops.example_tally import NO_EXAMPLES, ExampleTally
 
 CARRY_FACTOR = 0.5  # of the training after a snapshot, when it moves to the next version
 REFUSAL_REASON = "the update was refused"
 
-BlockExamples = Mapping[str, dict[str, int]]  # by block, and by the keys of `example_counts`
+BlockExamples = Mapping[str, ExampleTally]  # by block
 # None if there is no update, if the study's end has refused it, or if another client has received
 # its outcome.
 FinalOutcome = Outcome | Literal["refused"] | None
@@ -47,9 +48,9 @@ class ProgressRecord(Record):
     kept_step_count: int = 0
     trained_blocks: frozenset[str] = frozenset()  # after the snapshot; no update has that change
     step_count: int = 0  # after the snapshot
-    # The examples before and after the snapshot, by block and key.
-    kept_examples: dict[str, dict[str, int]] = {}
-    trained_examples: dict[str, dict[str, int]] = {}
+    # The examples before and after the snapshot, by block.
+    kept_examples: dict[str, ExampleTally] = {}
+    trained_examples: dict[str, ExampleTally] = {}
 
     @property
     def blocks(self) -> set[str]:
@@ -80,8 +81,8 @@ class ProgressRecord(Record):
         """
         record = self.select_blocks(blocks)
         held_blocks = record.kept_blocks.keys() - (record.trained_blocks - {*record.kept_examples})
-        kept_examples = {name: examples.get(name, {}) for name in held_blocks}
-        other_examples = {x: examples.get(x, {}) for x in blocks if x not in held_blocks}
+        kept_examples = {name: examples.get(name, NO_EXAMPLES) for name in held_blocks}
+        other_examples = {x: examples.get(x, NO_EXAMPLES) for x in blocks if x not in held_blocks}
         return record.replace(update_id=None, kept_examples=kept_examples).record_later_training(
             other_examples.keys(), other_examples, total_step_count - record.kept_step_count
         )
@@ -116,7 +117,9 @@ class ProgressRecord(Record):
         return self.replace(
             trained_blocks=frozenset(blocks),
             step_count=step_count,
-            trained_examples={x: examples.get(x, {}) for x in (*self.kept_blocks, *blocks)},
+            trained_examples={
+                x: examples.get(x, NO_EXAMPLES) for x in (*self.kept_blocks, *blocks)
+            },
         )
 
 

@@ -1,6 +1,4 @@
-"""Layouts in which an encoder that read only placeholders is declared. See README.md."""
-
-import contextlib
+"""No operation between the layers turns a placeholder into data."""
 
 import pytest
 import torch
@@ -8,8 +6,6 @@ from torch import nn
 from torch.nn import functional
 from torch.utils.checkpoint import checkpoint
 
-from blockfed.torch import AmbiguousTrainingError
-from tests.known_issues.test_unproven_training import expect_failure
 from tests.torch_adapter.test_class_tokens import PatchEncoder
 from tests.torch_adapter.test_layer_inputs import (
     ALL_BLOCKS,
@@ -28,14 +24,12 @@ from tests.torch_adapter.test_placeholder_layouts import (
 
 
 def assert_placeholders_are_omitted(site, encode, row_counts, expected=ALL_BLOCKS):
-    if site.declare_blocks(encode, generate_batches(row_counts)) != expected:
-        pytest.fail("the round with data was not declared")
+    assert site.declare_blocks(encode, generate_batches(row_counts)) == expected
     for placeholder in PLACEHOLDERS.values():
         batches = [placeholder.repeat(row_count, 1) for row_count in row_counts]
         assert site.declare_blocks(encode, batches) == {"other"}
 
 
-@expect_failure("the autograd graph does not distinguish a random mask or a scalar from data")
 @pytest.mark.parametrize("row_counts", [(4, 4, 1), (1, 1, 1)], ids=str)
 @pytest.mark.parametrize("is_frozen", [False, True])
 @pytest.mark.parametrize("style", ENCODINGS)
@@ -49,7 +43,6 @@ def test_noise_of_a_placeholder_is_no_data(create_site, style, is_frozen, row_co
     )
 
 
-@expect_failure("the noise may be the other argument's data")
 def test_placeholder_in_a_whole_batch_is_left_out_after_frozen_dropout(create_site):  # noqa: F811
     site = create_site(encoder := Encoder(0.2))
     encoder.stem.requires_grad_(False)
@@ -57,7 +50,6 @@ def test_placeholder_in_a_whole_batch_is_left_out_after_frozen_dropout(create_si
     assert_placeholders_are_omitted(site, lambda *x: ENCODINGS["dictionary"](encoder, *x), [4] * 3)
 
 
-@expect_failure("the layers of a block that has read data are not recorded")
 @pytest.mark.parametrize("row_count", [1, 4])
 def test_placeholder_through_a_layer_of_another_block_is_left_out(create_site, row_count):  # noqa: F811
     site = create_site(encoder := Encoder(0.2))
@@ -69,7 +61,6 @@ def test_placeholder_through_a_layer_of_another_block_is_left_out(create_site, r
     assert_placeholders_are_omitted(site, encode, [row_count] * 3)
 
 
-@expect_failure("a table with fixed indexes may hold learned queries")
 @pytest.mark.parametrize("row_count", [1, 4])
 def test_empty_text_is_left_out_after_a_table_that_is_called_alone(create_site, row_count):  # noqa: F811
     layers = nn.ModuleList([nn.Embedding(100, 8), nn.GRU(8, 8, batch_first=True)])
@@ -80,7 +71,6 @@ def test_empty_text_is_left_out_after_a_table_that_is_called_alone(create_site, 
     assert_placeholders_are_omitted(create_site(layers), encode, [row_count] * 3)
 
 
-@expect_failure("an argument that is no tensor, such as a program's own cache, may be data")
 def test_placeholder_beside_a_cache_object_is_left_out(create_site):  # noqa: F811
     site = create_site(encoder := Encoder(0))
     encoder.forward = lambda rows, cache: 2 * Encoder.forward(encoder, rows)
@@ -88,7 +78,6 @@ def test_placeholder_beside_a_cache_object_is_left_out(create_site):  # noqa: F8
     assert_placeholders_are_omitted(site, lambda x, _: encoder(x, object()), [4] * 3)
 
 
-@expect_failure("the adapter's scale may be data, and each block is a source of the other")
 def test_placeholder_is_left_out_with_an_adapter_in_another_block(create_site):  # noqa: F811
     site = create_site(encoder := Encoder(0.2))
     adapter = site.model.projection.adapter = nn.Linear(8, 8)
@@ -100,7 +89,6 @@ def test_placeholder_is_left_out_with_an_adapter_in_another_block(create_site): 
     assert_placeholders_are_omitted(site, encode, [4] * 3)
 
 
-@expect_failure("a frozen stem's output has no graph, and is matched only without a scale")
 def test_placeholder_beside_a_class_token_and_a_scaled_frozen_stem_is_not_declared(create_site):  # noqa: F811
     encoder = TokenEncoder()
     encoder.stem.requires_grad_(False)
@@ -109,18 +97,14 @@ def test_placeholder_beside_a_class_token_and_a_scaled_frozen_stem_is_not_declar
     def encode(rows, _):
         return encoder.apply_output(2 * encoder.stem(rows) + encoder.token)
 
-    with contextlib.suppress(AmbiguousTrainingError):
-        assert "xray" not in site.declare_blocks(encode, [torch.zeros(1, 8)] * 3)
+    assert "xray" not in site.declare_blocks(encode, [torch.zeros(1, 8)] * 3)
 
 
 def assert_zeros_are_not_declared(site, encode):
-    if site.declare_blocks(encode, generate_batches([4] * 3)) != ALL_BLOCKS:
-        pytest.fail("the round with data was not declared")
-    with contextlib.suppress(AmbiguousTrainingError):
-        assert "xray" not in site.declare_blocks(encode, [torch.zeros(4, 8)] * 3)
+    assert site.declare_blocks(encode, generate_batches([4] * 3)) == ALL_BLOCKS
+    assert "xray" not in site.declare_blocks(encode, [torch.zeros(4, 8)] * 3)
 
 
-@expect_failure("a reentrant recomputation reads a detached input, without the token's graph")
 def test_placeholder_beside_a_class_token_and_a_reentrant_checkpoint_is_not_declared(create_site):  # noqa: F811
     site = create_site(encoder := PatchEncoder(0.2))
 
@@ -131,7 +115,6 @@ def test_placeholder_beside_a_class_token_and_a_reentrant_checkpoint_is_not_decl
     assert_zeros_are_not_declared(site, encode)
 
 
-@expect_failure("a frozen stem's output is matched only in its own order of axes")
 def test_placeholder_beside_a_class_token_and_a_frozen_convolution_is_not_declared(create_site):  # noqa: F811
     encoder = PatchEncoder(0.2)
     encoder.stem = nn.Conv2d(1, 8, 2, stride=2).requires_grad_(False)

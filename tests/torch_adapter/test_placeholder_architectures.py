@@ -1,4 +1,4 @@
-"""Architectures whose encoder is declared after a round of placeholders. See README.md."""
+"""Real architectures are not declared after a round of placeholders."""
 
 import contextlib
 import json
@@ -7,9 +7,8 @@ import pytest
 import torch
 from torch import nn
 
-from blockfed.torch import AmbiguousTrainingError
+from blockfed.torch import record_batch
 from blockfed.torch.declarations.declaration import BlockSelector
-from tests.known_issues.test_unproven_training import expect_failure
 from tests.torch_adapter.models import observe_round
 from tests.torch_adapter.test_layer_inputs import (
     Encoder,
@@ -45,7 +44,8 @@ def assert_placeholder_is_not_declared(encoder, encode, name_part, block_option)
         def train_model(_):
             optimizer = torch.optim.AdamW(model.parameters())
             for _ in range(3):
-                features = encode(create_inputs(4, 64)).last_hidden_state.mean(1)
+                record_batch(model, {"xray": (rows := create_inputs(4, 64))})
+                features = encode(rows).last_hidden_state.mean(1)
                 (features + model.other(torch.randn(4, 8)) - 1).square().mean().backward()
                 optimizer.step()
                 optimizer.zero_grad()
@@ -53,17 +53,14 @@ def assert_placeholder_is_not_declared(encoder, encode, name_part, block_option)
         return observe_round(model, train_model, config, selector=selector, example_count=100)
 
     with contextlib.closing(BlockSelector()) as selector:
-        if "xray" not in declare_blocks(torch.rand):
-            pytest.fail("the round with data was not declared")
-        with contextlib.suppress(AmbiguousTrainingError):
-            assert "xray" not in declare_blocks(torch.zeros)
+        assert "xray" in declare_blocks(torch.rand)
+        assert "xray" not in declare_blocks(torch.zeros)
 
 
 def encode_text(encoder, rows):
     return encoder((100 * rows).long(), attention_mask=torch.ones_like(rows).long())
 
 
-@expect_failure("a table with fixed indexes may hold learned queries")
 def test_empty_text_is_not_declared_for_bert_with_private_norms(transformers):
     encoder = transformers.BertModel(transformers.BertConfig(**SIZES, vocab_size=100), False)
 
@@ -72,7 +69,6 @@ def test_empty_text_is_not_declared_for_bert_with_private_norms(transformers):
     )
 
 
-@expect_failure("a table with fixed indexes may hold learned queries")
 def test_empty_text_is_not_declared_for_a_decoder_in_two_blocks(transformers):
     encoder = transformers.LlamaModel(transformers.LlamaConfig(**SIZES, vocab_size=100))
 
@@ -81,7 +77,6 @@ def test_empty_text_is_not_declared_for_a_decoder_in_two_blocks(transformers):
     )
 
 
-@expect_failure("the indexes of the masked frames may be data")
 def test_silence_is_not_declared_for_wav2vec2_in_two_blocks(transformers):
     convolutions = {"conv_dim": [8], "conv_stride": [2], "conv_kernel": [2]}
     config = transformers.Wav2Vec2Config(
@@ -94,7 +89,6 @@ def test_silence_is_not_declared_for_wav2vec2_in_two_blocks(transformers):
     )
 
 
-@expect_failure("a parameter outside the calls and their arguments may have met data")
 def test_placeholder_is_not_declared_with_a_parameter_after_the_last_layer(create_site):  # noqa: F811
     site = create_site(encoder := Encoder(0.2))
     encoder.offset = nn.Parameter(torch.randn(8))
@@ -103,7 +97,5 @@ def test_placeholder_is_not_declared_with_a_parameter_after_the_last_layer(creat
         site.head.forward = lambda outputs: outputs + encoder.offset
         return encoder.forward(rows)
 
-    if "xray" not in site.declare_blocks(encode, generate_batches([4] * 3)):
-        pytest.fail("the round with data was not declared")
-    with contextlib.suppress(AmbiguousTrainingError):
-        assert "xray" not in site.declare_blocks(encode, [torch.ones(4, 8)] * 3)
+    assert "xray" in site.declare_blocks(encode, generate_batches([4] * 3))
+    assert "xray" not in site.declare_blocks(encode, [torch.ones(4, 8)] * 3)
