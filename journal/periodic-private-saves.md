@@ -52,3 +52,19 @@ The first trigger was repeated under `torchrun` with three CPU ranks, once for e
 Nothing here has run on NCCL.
 
 **Tests.** `test_private_saves.py` and `test_sharded_exits.py` in `tests/torch_adapter`.
+
+## The file always wins
+
+Up to 0.4.1, each step appended a 32-bit checksum of the private parameters to `private.steps`, and a module with one of those checksums replaced the file. With one bfloat16 tensor of
+8 elements, a new module matched a given step once in 3,500 tries, and so replaced a site's private training. Each checksum also synchronized the device. A correlation of 0.5 with the file decided whether other values were worth a conflict file,
+and the name of that file came from the same sums, so a permutation of earlier values was dropped.
+
+Now a start always loads the file, and any other values go to a conflict file that is named by their BLAKE3 digest. That also removed the observer of steps outside a loop, whose two results, keeping and refusing, were exceptions to the rule.
+
+| Option | Why not |
+|---|---|
+| A wider checksum for each step | It still synchronizes the device, and still needs rules for shards, added blocks and steps between jobs. It saves at most one interval of 10 s. |
+| No conflict file for values that look like an initialization | That is the test for resemblance again. |
+| A limit on the number of conflict files | It would delete displaced training. |
+
+The cost is a warning at each start with a new module, and a file for each unseeded initialization.

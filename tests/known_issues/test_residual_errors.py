@@ -2,14 +2,10 @@
 
 import numpy as np
 import pytest
-from torch.testing import assert_close
 
 from blockfed.site.updates.master_weights import infer_base_dtype
 from blockfed.site.updates.rounding import round_base
-from blockfed.torch.boundaries.storage import PrivateStore
 from tests.client.test_master_weights import SCHEMA, draw_tensors, round_tensors
-from tests.torch_adapter.models import copy_state
-from tests.torch_adapter.test_shared_site_directory import Process
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
@@ -19,17 +15,6 @@ def test_float32_step_onto_the_16_bit_cast_is_training():
     trained = base.astype(np.float16).astype(np.float32)
 
     np.testing.assert_array_equal(round_base(base, trained), base)
-
-
-def test_private_training_between_two_jobs_is_kept(tmp_path):
-    process = Process(tmp_path)
-    process.train_weight()
-    process.save_tensors(is_submitted=True)
-    expected_state = process.train_weight()
-
-    PrivateStore(tmp_path).restore_tensors(process.tensors)
-
-    assert_close(copy_state(process.model), expected_state)
 
 
 def test_cast_of_master_weights_is_inferred_after_large_steps():

@@ -15,9 +15,6 @@ from torch.testing import assert_close
 from blockfed import Client, UpdateRefusedError
 from blockfed.errors import ConfigurationError
 from blockfed.torch import join_continuously, join_federation, preview_update
-from blockfed.torch.boundaries import private_history
-from blockfed.torch.boundaries.private_history import PrivateHistory
-from blockfed.torch.boundaries.storage import PrivateStore, save_tensors
 from blockfed.torch.loops.round_runner import RoundRunner
 from blockfed.torch.optim.weight_copies import link_average
 from tests.support import wait_until
@@ -246,7 +243,6 @@ def test_private_block_resumes_in_another_optimizer_mode(tmp_path, exit_mode, ch
             training_round.submit(COUNTS)
         federation.commit_steps()
         getattr(optimizer, checkpoint_mode)()
-        private_history._later_steps.clear()  # as in a new process
         resumed_model, resumed_optimizer = create_trainer(0)
         resumed_model.load_state_dict(model.state_dict())
         resumed_optimizer.load_state_dict(copy.deepcopy(optimizer.state_dict()))
@@ -256,75 +252,29 @@ def test_private_block_resumes_in_another_optimizer_mode(tmp_path, exit_mode, ch
     assert not list(federation.site_directory.glob("*conflict*"))
 
 
-@pytest.mark.parametrize("is_undone", [False, True])
-def test_private_training_before_the_first_loop_is_not_replaced(federation, is_undone):
-    directory = federation.enroll_site()
-    with join_continuously(model := StepModel(), directory, step_model.COUNTS) as site:
-        train_steps(site, model, [0])
-    model = StepModel()
-    nn.init.normal_(model.local)
-    state = copy.deepcopy(model.state_dict())
-    train_step(model, 1)
-    model.zero_grad()
-    if is_undone:  # as by a learning rate finder
-        model.load_state_dict(state)
-        with join_continuously(model, directory, step_model.COUNTS):
-            assert model.local.sum() == 1
-        return
-
-    with (
-        pytest.raises(ConfigurationError, match="trained the private tensors 'local'"),
-        join_continuously(model, directory, step_model.COUNTS),
-    ):
-        pass
-
-    assert model.local[1] == state["local"][1] + 1
-    assert load_file(directory / "private.safetensors")["local"].sum() == 1
-
-
-@pytest.mark.parametrize("edit", ["preview", "checkpoint", "cast"])
-def test_private_block_is_restored_if_no_outside_step_wrote_it_last(federation, edit):
+@pytest.mark.parametrize("edit", [None, "preview", "checkpoint", "cast"])
+def test_private_training_before_a_loop_goes_to_a_conflict_file(federation, caplog, edit):
     directory = federation.enroll_site()
     with join_continuously(model := StepModel(), directory, step_model.COUNTS) as site:
         train_steps(site, model, [0])
     model = StepModel()
     if edit == "preview":
         preview_update(model, directory, lambda: train_step(model, 1), step_model.COUNTS)
-    elif edit == "checkpoint":
-        train_step(model, 1)
-        model.load_state_dict(model.state_dict() | {"local": -model.local.detach()})
     else:
         train_step(model, 1)
+    if edit == "checkpoint":
+        model.load_state_dict(model.state_dict() | {"local": -model.local.detach()})
+    elif edit == "cast":
         model.bfloat16()
     replaced = model.local.detach().clone()
 
     with join_continuously(model, directory, step_model.COUNTS):
         assert model.local[:2].tolist() == [1, 0]
 
-    if edit != "preview":
-        (path,) = directory.glob("private.conflict-*")
-        assert torch.equal(load_file(path)["local"], replaced)
-
-
-def test_parameter_can_be_swapped_after_a_step_outside_a_loop():
-    """`Module.to` swaps each parameter of FSDP2."""
-    train_step(model := StepModel(), 0)
-    model.zero_grad()
-
-    torch.utils.swap_tensors(model.local, nn.Parameter(torch.ones(2)))
-
-    assert model.local.tolist() == [1, 1]
-
-
-def test_checkpoint_after_an_edit_and_finish_step_is_newer(federation):
-    model, directory = StepModel(), federation.enroll_site()
-    with enter_round(model, directory) as training_round:
-        for index in range(3):
-            train_step(model, index)
-            model.local.data[index] += 1  # as master weights reach the module after the step
-            training_round.finish_step(step_model.COUNTS, example_count=1)
-
-        assert PrivateHistory(directory).has_step([model.local])
+    paths = directory.glob("private.conflict-*")
+    (path,) = (path for path in paths if torch.equal(load_file(path)["local"], replaced))
+    assert str(path) in caplog.text
+    assert load_file(directory / "private.safetensors")["local"].sum() == 1
 
 
 def test_statistics_that_are_recalibrated_after_submit_outlast_break(tmp_path):
@@ -340,25 +290,6 @@ def test_statistics_that_are_recalibrated_after_submit_outlast_break(tmp_path):
 
     saved_values = load_file(federation.site_directory / "private.safetensors")
     assert saved_values["0.running_mean"].tolist() == model[0].running_mean.tolist() == [5] * 4
-
-
-@pytest.mark.parametrize("has_checksums", [True, False])
-def test_new_module_with_an_appended_private_block_is_no_checkpoint(tmp_path, has_checksums):
-    for names in (["head"], ["head", "ecg"], ["head", "ecg"]):
-        tensors, store = (
-            dict(create_model(**dict.fromkeys(names, (16, 16)))),
-            PrivateStore(tmp_path),
-        )
-        store.restore_tensors(tensors)
-        for tensor in tensors.values():
-            tensor.data += STEP_SIZE
-        store.save_tensors(tensors)
-        if not has_checksums and names == ["head"]:  # a file of release 0.4.0
-            metadata = store._read_metadata()
-            del metadata["blockfed.initial_checksums"]
-            save_tensors(store.path, tensors, metadata)
-
-    assert not list(tmp_path.glob("*conflict*"))
 
 
 @pytest.fixture
@@ -594,5 +525,5 @@ def test_buffer_edit_between_two_jobs_goes_to_a_conflict_file(tmp_path, block_ki
             run_job()
 
     paths = edits.site_directory.glob("private.conflict-*")
-    is_recognized = event == "edit" or (event, block_kind) == ("checkpoint", "trained")
-    assert sorted(load_file(x)["0.running_mean"][0] for x in paths) == [7, 8] * is_recognized
+    expected_means = {"edit": [7, 8], "checkpoint": [7, 8], "new_module": [0], None: []}[event]
+    assert sorted(load_file(x)["0.running_mean"][0] for x in paths) == expected_means

@@ -1,7 +1,8 @@
-"""A distributed checkpoint has one rank's batch-norm statistics, which are no edit."""
+"""A module on several ranks leaves a conflict file only if its private values differ."""
 
 import pytest
 import torch
+from safetensors.torch import load_file
 from torch import distributed, nn
 from torch.distributed import checkpoint
 from torch.distributed.device_mesh import init_device_mesh
@@ -30,22 +31,22 @@ def resume_jobs(rank, site_directory, checkpoint_directory, is_sharded):
 
     torch.manual_seed(rank)
     model = build_parallel_model()
-    for _ in range(2):
-        run_job()
-        checkpoint.save(model.state_dict(), checkpoint_id=checkpoint_directory)
-        model = build_parallel_model()
-        checkpoint.load(state := model.state_dict(), checkpoint_id=checkpoint_directory)
-        model.load_state_dict(state)
+    run_job()
     run_job()
     assert not list(site_directory.glob("private.conflict-*"))
 
+    checkpoint.save(model.state_dict(), checkpoint_id=checkpoint_directory)
+    model = build_parallel_model()
+    checkpoint.load(state := model.state_dict(), checkpoint_id=checkpoint_directory)
+    model.load_state_dict(state)
     next(x for name, x in model.named_buffers() if name.endswith("running_mean")).fill_(7)
     run_job()
-    assert len(list(site_directory.glob("private.conflict-*"))) == 1
+    (path,) = site_directory.glob("private.conflict-*")
+    assert load_file(path)["0.running_mean"].tolist() == [7] * 4
 
 
 @pytest.mark.parametrize("is_sharded", [False, True])
-def test_only_an_edit_of_the_same_module_leaves_a_conflict_file(tmp_path, is_sharded):
+def test_only_statistics_that_differ_from_the_file_leave_a_conflict_file(tmp_path, is_sharded):
     with EditFederation(tmp_path, build_model(), 1, NORM_BLOCKS) as edits:
         arguments = resume_jobs, tmp_path, edits.site_directory, tmp_path / "state", is_sharded
         torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)

@@ -2,16 +2,19 @@
 
 import copy
 import io
+from unittest.mock import Mock
 
 import pytest
 import torch
+from blake3 import blake3
 from safetensors.torch import load_file
 from torch import nn
 from torch.testing import assert_close
 
 from blockfed.torch import join_federation
-from blockfed.torch.boundaries.private_history import PrivateHistory
+from blockfed.torch.boundaries import storage
 from blockfed.torch.boundaries.storage import PRIVATE_FILE_NAME, PrivateStore
+from blockfed.torch.tensors.arrays import compute_checksum
 from tests.torch_adapter.models import MultimodalModel, copy_state, train_model
 from tests.torch_adapter.test_federation import TIMEOUT
 
@@ -134,90 +137,67 @@ def test_break_keeps_private_training(enroll_site):
     assert_close(restarted_model.heads["local"].weight, model.heads["local"].weight, rtol=0, atol=0)
 
 
-@pytest.mark.parametrize("event", [None, "checkpoint", "other_process", "other_site"])
-def test_steps_between_two_jobs_are_kept_if_they_continue_the_file(enroll_site, event):
-    def run_job(model, directory=None):
-        for _ in join_federation(model, directory or site_directory, timeout=TIMEOUT):
+@pytest.mark.parametrize("event", ["steps", "edit", "new_module", None])
+def test_module_that_differs_from_the_file_goes_to_a_conflict_file(enroll_site, caplog, event):
+    def run_job(model):
+        for _ in join_federation(model, site_directory, timeout=TIMEOUT):
             entry_weight = model.heads["local"].weight.detach().clone()
             train_model(model)
             break
         return entry_weight
 
     model, site_directory = MultimodalModel(), enroll_site()
-    checkpoint = copy_state(model)
     run_job(model)
-    if event == "checkpoint":
-        model.load_state_dict(checkpoint)
-    train_model(model)
-    if event == "other_site":
-        run_job(model, enroll_site())
-    next_model = copy.deepcopy(model)
-    if event == "other_process":
-        tensors, store = load_file(site_directory / PRIVATE_FILE_NAME), PrivateStore(site_directory)
-        store.restore_tensors(tensors)
-        store.save_tensors({name: value + 1 for name, value in tensors.items()})
-    expected = load_file(site_directory / PRIVATE_FILE_NAME) if event else copy_state(model)
-
-    assert_close(run_job(next_model), expected["heads.local.weight"], rtol=0, atol=0)
-
-
-@pytest.mark.parametrize("event", ["edit", "new_module", None])
-def test_edit_between_two_jobs_goes_to_a_conflict_file(enroll_site, event):
-    def run_job(model):
-        for _ in join_federation(model, site_directory, timeout=TIMEOUT):
-            train_model(model)
-            break
-
-    model, site_directory = MultimodalModel(), enroll_site()
-    run_job(model)
-    if event == "new_module":
+    saved_weight = model.heads["local"].weight.detach().clone()
+    if event == "steps":
+        train_model(model)
+    elif event == "edit":
+        model.heads["local"].weight.data.neg_()
+    elif event == "new_module":
         model = MultimodalModel()
-    if event:
-        model.heads["local"].weight.data.neg_()  # the values no longer correlate with the file's
-    expected = [model.heads["local"].weight.tolist()] if event == "edit" else []
-    run_job(model)
+    expected = [model.heads["local"].weight.tolist()] if event else []
 
-    paths = site_directory.glob("private.conflict-*")
-    assert [load_file(path)["heads.local.weight"].tolist() for path in paths] == expected
+    assert torch.equal(run_job(model), saved_weight)
+    assert [x["heads.local.weight"].tolist() for x in read_conflicts(site_directory)] == expected
+    assert ("replaces the module's private blocks" in caplog.text) == bool(event)
 
 
-@pytest.mark.parametrize("is_newer", [False, True])
-def test_steps_of_a_shard_are_recognized_with_another_number_of_ranks(tmp_path, is_newer):
-    weight = torch.randn(8, 4)
-    PrivateHistory(tmp_path).record_step([weight[:4].requires_grad_()])
-    weight[3] += not is_newer
+def test_each_displaced_value_has_one_conflict_file(tmp_path):
+    """A permutation has the same sum."""
+    PrivateStore(tmp_path).save_tensors({"local": torch.zeros(2)})
 
-    assert PrivateHistory(tmp_path).has_step([weight.requires_grad_()]) == is_newer
+    for values in ([1.0, 2.0], [2.0, 1.0], [1.0, 2.0], [0.0, 0.0]):
+        PrivateStore(tmp_path).restore_tensors(tensors := {"local": torch.tensor(values)})
+        assert tensors["local"].tolist() == [0, 0]
 
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
-@pytest.mark.parametrize("indexes", [(0, 1, 2), (1, 0)], ids=["added block", "order of 0.4.0"])
-def test_unsaved_step_is_recognized_in_another_list_of_tensors(tmp_path, indexes):
-    weights = [torch.randn(4, 4, requires_grad=True) for _ in range(3)]
-    PrivateHistory(tmp_path).record_step(weights[:2])
-
-    assert PrivateHistory(tmp_path).has_step([weights[index] for index in indexes])
+    assert sorted(x["local"].tolist() for x in read_conflicts(tmp_path)) == [[1, 2], [2, 1]]
 
 
-COLLISION_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+def test_module_stays_unchanged_if_its_conflict_file_cannot_be_written(tmp_path, monkeypatch):
+    PrivateStore(tmp_path).save_tensors({"local": torch.zeros(2)})
+    monkeypatch.setattr(storage, "save_file", Mock(side_effect=OSError("the disk is full")))
+
+    with pytest.raises(OSError, match="the disk is full"):
+        PrivateStore(tmp_path).restore_tensors(tensors := {"local": torch.ones(2)})
+
+    assert tensors["local"].tolist() == [1, 1]
 
 
-@pytest.mark.parametrize("is_initial", [True, pytest.param(False, marks=COLLISION_ISSUE)])
-def test_new_module_with_the_checksum_of_an_unsaved_step_loads_the_file(enroll_site, is_initial):
-    """A permutation of a tensor has the same checksum."""
-    site_directory, model = enroll_site(), MultimodalModel()
-    new_model = copy.deepcopy(model) if is_initial else MultimodalModel()
+def test_checksum_of_an_unsaved_step_of_release_041_is_ignored(enroll_site):
+    site_directory, model, new_model = enroll_site(), MultimodalModel(), MultimodalModel()
     tensors = dict(model.heads["local"].named_parameters("heads.local"))
-    (store := PrivateStore(site_directory)).restore_tensors(tensors)
-    model.heads["local"].weight.data += 1
-    store.save_tensors(tensors)
+    metadata = {"blockfed.initial_digest": "unknown", "blockfed.initial_checksums": "{}"}
+    storage.save_tensors(site_directory / PRIVATE_FILE_NAME, tensors, metadata)
     head = new_model.heads["local"]
-    PrivateHistory(site_directory).record_step([head.bias, head.weight.flip(-1)])
+    sums = torch.stack([compute_checksum(head.bias), compute_checksum(head.weight)])
+    (site_directory / "private.steps").write_text(blake3(sums.numpy().tobytes()).hexdigest(8))
+    displaced_weight = head.weight.tolist()
 
     for _ in join_federation(new_model, site_directory, timeout=TIMEOUT):
         break
 
-    assert torch.equal(new_model.heads["local"].weight, model.heads["local"].weight)
+    assert torch.equal(head.weight, model.heads["local"].weight)
+    assert read_conflicts(site_directory)[0]["heads.local.weight"].tolist() == displaced_weight
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")

@@ -6,8 +6,8 @@ docs/storage.md lists the files of a site's directory that need a backup. These 
   it again.
 - `profile.json`, `profile-copy.json`: The pinned schema, twice. If lost: the next schema is pinned,
   with a warning.
-- `private.steps`: Checksums of the private blocks since their last save. If lost: the saved blocks
-  replace a newer checkpoint's.
+- `private.conflict-*`: A module's private blocks that the saved ones replaced. No job reads them.
+- `private.steps`: From releases up to 0.4.1. No job reads it.
 - `progress*`, `unsubmitted*`: Training that the last job left. If lost: it is lost.
 - `outbox/`; from 0.3.1, `fallback-outbox/`: Updates without a final outcome. If lost: they may not
   count, and the next update may wait until they are stale.

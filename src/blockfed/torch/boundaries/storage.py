@@ -2,7 +2,6 @@
 
 import contextlib
 import fcntl
-import json
 import logging
 import shutil
 import time
@@ -22,13 +21,8 @@ from blockfed.storage.files import TEMPORARY_SUFFIX, stage_file
 from blockfed.torch.optim.schedule_free import enter_modes, list_switches
 from blockfed.torch.optim.weight_copies import copy_tensors
 from blockfed.torch.parallel.host_copy import get_trained_tensor
-from blockfed.torch.parallel.ranks import find_process_group
-from blockfed.torch.tensors.arrays import compute_checksum
 
-INITIAL_DIGEST_KEY = "blockfed.initial_digest"  # of the parameters that the first job started from
-INITIAL_CHECKSUMS_KEY = "blockfed.initial_checksums"  # likewise, by name; not in release 0.4.0
 MODE_KEY = "blockfed.optimizer_mode"  # of the parameters, if a schedule-free optimizer trains them
-MIN_CHECKPOINT_CORRELATION = 0.5
 MAX_CONVERSION_ERROR = 16  # of a switch of that mode, in the dtype's epsilons of the tensor's norm
 
 Tensors = Mapping[str, torch.Tensor]
@@ -69,34 +63,22 @@ class PrivateStore:
         # The module's values when it last agreed with the file, or before their first save.
         self._baseline: dict[str, torch.Tensor] = {}
         self._interim: dict[str, torch.Tensor] = {}  # this process wrote them since `_baseline`
-        self._initial_metadata: dict[str, str] = {}
         with self._lock_file():
             for abandoned in site_directory.glob(f".{self.path.stem}.*{TEMPORARY_SUFFIX}"):
                 shutil.rmtree(abandoned, ignore_errors=True)  # NFS keeps a file that is open
 
-    def restore_tensors(
-        self, tensors: Tensors, are_newer: bool = False, trained: Mapping[str, bool] | None = None
-    ) -> bool:
+    def restore_tensors(self, tensors: Tensors) -> None:
         """Copy the saved values into `tensors`. A tensor that was never saved keeps its value.
 
-        If `tensors` are newer than the file, they stay, and the next save writes them. `trained` is
-        from `find_trained_tensors`: it raises instead of replacing one that a step wrote last, and
-        keeps the others in a conflict file. Returns whether `tensors` have stayed as newer ones.
+        The file always wins. Other values of `tensors` first go to a conflict file.
         """
         with self._lock_file():
-            saved, metadata = self._read_tensors(), self._read_metadata()
-            is_initial = self._record_initial_values(_select_parameters(tensors), saved, metadata)
-            # Checksums can collide, so the first job's initial values never displace training.
-            is_reset = are_newer and is_initial and _has_changed_parameter(tensors, saved)
-            if are_newer and not is_reset:
-                self._baseline = saved
-                return True
-            is_converted = _find_mode(tensors) not in (None, metadata.get(MODE_KEY))
-            is_converted &= MODE_KEY in metadata
-            with self._enter_mode(tensors, metadata[MODE_KEY]) if is_converted else nullcontext():
-                self._preserve_checkpoint(tensors, saved, trained or {}, is_initial, is_converted)
+            saved, mode = self._read_tensors(), self._read_metadata().get(MODE_KEY)
+            self._validate_shapes(saved, tensors)
+            is_converted = mode is not None and _find_mode(tensors) not in (None, mode)
+            with self._enter_mode(tensors, mode) if mode and is_converted else nullcontext():
+                self._save_displaced_tensors(tensors, saved, is_converted)
                 self._load_tensors(saved, tensors)
-            return False
 
     def save_tensors(self, tensors: Tensors, is_submitted: bool = True) -> None:
         """Save what this process changed, or else load what another process has saved.
@@ -182,11 +164,12 @@ class PrivateStore:
 
     def _write_tensors(self, values: Tensors, tensors: Tensors) -> dict[str, torch.Tensor]:
         """The parameters in `values` have the mode of the module's `tensors`."""
-        metadata = self._build_metadata() | self._initial_metadata
-        if mode := _find_mode(tensors):
-            metadata[MODE_KEY] = mode
-        save_tensors(self.path, values, metadata)
+        save_tensors(self.path, values, self._describe_tensors(tensors))
         return self._read_tensors()
+
+    def _describe_tensors(self, tensors: Tensors) -> dict[str, str]:
+        mode = _find_mode(tensors)
+        return self._build_metadata() | ({MODE_KEY: mode} if mode else {})
 
     def _enter_mode(self, tensors: Tensors, mode: str) -> AbstractContextManager[None]:
         if any(get_trained_tensor(tensor) is not tensor for tensor in tensors.values()):
@@ -197,35 +180,19 @@ class PrivateStore:
         model = self._model or torch.nn.Module()
         return enter_modes(model, mode == "train", set(map(id, tensors.values())))
 
-    def _record_initial_values(
-        self, parameters: Tensors, saved: Tensors, metadata: Mapping[str, str]
-    ) -> bool:
-        """Return whether each saved parameter has the value from which its first job started."""
-        checksums = _compute_checksums(parameters)
-        old_checksums = {name: checksums[name] for name in checksums.keys() & saved.keys()}
-        initial: dict[str, int] = json.loads(metadata.get(INITIAL_CHECKSUMS_KEY, "{}"))
-        digest = metadata.get(
-            INITIAL_DIGEST_KEY, "unknown" if saved else _compute_digest(checksums)
-        )
-        if digest in map(_compute_digest, (checksums, old_checksums)):
-            initial |= old_checksums
-        initial |= {name: checksums[name] for name in checksums.keys() - saved.keys()}
-        self._initial_metadata = {
-            INITIAL_DIGEST_KEY: digest,
-            INITIAL_CHECKSUMS_KEY: json.dumps(initial),
-        }
-        return old_checksums.items() <= initial.items()
-
     def _has_interim_values(self, saved: Tensors) -> bool:
         return bool(self._interim) and not _list_changes(self._interim, saved)
 
-    def _load_tensors(self, sources: Tensors, tensors: Tensors) -> None:
-        values = {name: value for name, value in sources.items() if name in tensors}
-        if names := [name for name, value in values.items() if value.shape != tensors[name].shape]:
+    def _validate_shapes(self, sources: Tensors, tensors: Tensors) -> None:
+        if names := [x for x in sources if x in tensors and sources[x].shape != tensors[x].shape]:
             raise ConfigurationError(
                 f"the private tensors {format_names(names)} have other shapes in {self.path} than "
                 "in the module; move that file away to restart them from the module's values"
             )
+
+    def _load_tensors(self, sources: Tensors, tensors: Tensors) -> None:
+        self._validate_shapes(sources, tensors)
+        values = {name: value for name, value in sources.items() if name in tensors}
         copy_tensors(values, tensors, self._model)
         self._baseline = values | {
             name: tensors[name].detach().to("cpu", copy=True) for name in tensors.keys() - values
@@ -249,52 +216,25 @@ class PrivateStore:
         save_tensors(path, tensors, self._build_metadata())
         return path
 
-    def _preserve_checkpoint(
-        self,
-        tensors: Tensors,
-        saved: Tensors,
-        trained: Mapping[str, bool],
-        is_initial: bool,
-        is_converted: bool,
-    ) -> None:
-        """Values that resemble the file's are no new initialization, and may be further trained."""
-        pairs = {
-            name: (tensor.detach().cpu(), saved[name].to(tensor.dtype))
-            for name, tensor in tensors.items()
-            if name in saved and saved[name].shape == tensor.shape
-        }
-        parameters = {
-            name: pairs.pop(name) for name in _select_parameters(tensors) if name in pairs
-        }
-        is_same = _is_conversion if is_converted else _is_equal
-        changed_names = {name for name, pair in parameters.items() if not is_same(*pair)}
-        if is_initial and changed_names:
+    def _save_displaced_tensors(self, tensors: Tensors, saved: Tensors, is_converted: bool) -> None:
+        """The name has the values' digest, so a seeded initialization adds only one file."""
+        converted_names = _select_parameters(tensors).keys() if is_converted else ()
+
+        def has_saved_value(name: str) -> bool:
+            pair = tensors[name].detach().cpu(), saved[name].to(tensors[name].dtype)
+            return _is_conversion(*pair) if name in converted_names else _is_equal(*pair)
+
+        if all(map(has_saved_value, tensors.keys() & saved.keys())):
             return
-        if names := set(filter(trained.get, changed_names)):
-            raise ConfigurationError(
-                f"this process has trained the private tensors {format_names(names)} outside a "
-                f"loop, and {self.path} would replace them; move that file away to keep the "
-                "module's values, or omit that training if the file exists"
-            )
-        has_buffer_change = not all(_is_equal(*pair) for pair in pairs.values())
-        if not trained and self._model is not None and find_process_group(self._model):
-            has_buffer_change = False  # a checkpoint may have any rank's own statistics
-        digest = _compute_digest(_compute_checksums(tensors))
-        path = self.path.with_stem(f"{self.path.stem}.conflict-{digest}")
-        if not (changed_names or has_buffer_change) or path.exists():
-            return
-        is_trained = not changed_names.isdisjoint(trained) or (has_buffer_change and bool(trained))
-        is_similar = not is_initial  # initial parameters can equal the file's in any new module
-        if changed_names and not is_trained:
-            is_similar = _compute_correlation([*parameters.values()]) >= MIN_CHECKPOINT_CORRELATION
-        if is_trained or is_similar:
-            save_tensors(path, tensors, self._build_metadata())
-            logger.warning(
-                "%s replaces the module's private blocks, which come from a checkpoint or from "
-                "training outside a loop; they are in %s, so move that file there if it is newer",
-                self.path,
-                path,
-            )
+        path = self.path.with_stem(f"{self.path.stem}.conflict-{_compute_digest(tensors)}")
+        if not path.exists():
+            save_tensors(path, tensors, self._describe_tensors(tensors))
+        logger.warning(
+            "%s replaces the module's private blocks, which are now in %s; move that file there if "
+            "it has newer training, or delete it if it has an initialization",
+            self.path,
+            path,
+        )
 
     def _read_metadata(self) -> dict[str, str]:
         if not self.path.exists():
@@ -323,10 +263,6 @@ def _list_changes(tensors: Tensors, references: Tensors) -> set[str]:
     }
 
 
-def _has_changed_parameter(tensors: Tensors, saved: Tensors) -> bool:
-    return bool(_list_changes(_select_parameters(tensors), saved) & saved.keys())
-
-
 def _has_trained(tensors: Tensors, changed_names: set[str]) -> bool:
     """Forward passes alone change buffers, so those count only if nothing else is trainable."""
     if any(tensor.requires_grad for tensor in tensors.values()):
@@ -348,12 +284,13 @@ def _find_mode(tensors: Tensors) -> str | None:
     return next(modes, None)
 
 
-def _compute_checksums(tensors: Tensors) -> dict[str, int]:
-    return {name: int(compute_checksum(tensor.real.float())) for name, tensor in tensors.items()}
-
-
-def _compute_digest(checksums: Mapping[str, int]) -> str:
-    return blake3(repr([checksums[name] for name in sorted(checksums)]).encode()).hexdigest(8)
+def _compute_digest(tensors: Tensors) -> str:
+    digest = blake3()
+    for name in sorted(tensors):
+        values = tensors[name].detach().cpu().resolve_conj().resolve_neg().contiguous()
+        digest.update(repr((name, values.dtype, tuple(values.shape))).encode())
+        digest.update(values.reshape(-1).view(torch.uint8).clone().numpy().data)
+    return digest.hexdigest(16)
 
 
 def _is_conversion(first: torch.Tensor, second: torch.Tensor) -> bool:
@@ -361,15 +298,6 @@ def _is_conversion(first: torch.Tensor, second: torch.Tensor) -> bool:
         return True
     tolerance = MAX_CONVERSION_ERROR * torch.finfo(first.dtype).eps
     return bool((first - second).norm() <= tolerance * second.norm())
-
-
-def _compute_correlation(pairs: list[tuple[torch.Tensor, torch.Tensor]]) -> float:
-    """Return the mean over the tensors, by their sizes, of their elements' correlation."""
-    total = 0.0
-    for pair in pairs:
-        first, second = (x.real.float().flatten() - x.real.float().mean() for x in pair)
-        total += len(first) * float(torch.cosine_similarity(first, second, dim=0, eps=1e-20))
-    return total / sum(first.numel() for first, _ in pairs)
 
 
 def _is_equal(first: torch.Tensor, second: torch.Tensor) -> bool:

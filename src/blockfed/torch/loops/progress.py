@@ -112,7 +112,8 @@ class ProgressStore:
         if marker_path.exists():
             logger.warning(
                 "an earlier job of this site was killed or still runs, so its training of shared "
-                "blocks since its last update is not resumed"
+                "blocks since its last update is not resumed, nor that of private blocks since "
+                "their last save"
             )
         marker_path.touch(0o600)
         try:

@@ -35,11 +35,7 @@ class RoundSteps(StepCounter):
 
     def record_step(self, optimizer: Optimizer) -> None:
         super().record_step(optimizer)
-        if not self._is_observed():
-            return
-        if self._ranks.is_owner:
-            self._runner.progress.session.record_private_step()
-        if not self._has_finish_step and self._is_whole_step(optimizer):
+        if self._is_observed() and not self._has_finish_step and self._is_whole_step(optimizer):
             with termination.defer_exit():
                 self._record_step_end()
                 if self._ranks.host_copy:  # all shards must be those of one step
@@ -48,8 +44,6 @@ class RoundSteps(StepCounter):
     def finish_step(self) -> None:
         """Call it inside `defer_exit`, like the next two methods."""
         self._has_finish_step = True
-        if self._ranks.is_owner:  # master weights reach the module only after the optimizer's step
-            self._runner.progress.session.record_private_step()
         self._record_step_end()
         self._exit_if_due()
 

@@ -73,7 +73,6 @@ class Merger:
             logger.error("%s; otherwise the first update raises ConfigurationError", message)
         self._has_step = True
         self._progress.session.revert_check.finish_step()
-        self._progress.session.record_private_step()
         self._progress.step_count += not self._limiter.is_complete
         self.poll_round()
         while self._reports and self._reports[0].done():
