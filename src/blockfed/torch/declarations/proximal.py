@@ -9,7 +9,9 @@ from torch import Tensor
 from torch.nn import functional
 
 COLUMN_COUNT = 61  # a prime, because the gradients of a softmax's rows add up to zero
-CHUNK_SIZE = COLUMN_COUNT << 17  # limits the temporary in float64
+# They limit the temporary in float64.
+HOST_CHUNK_SIZE = COLUMN_COUNT << 11
+DEVICE_CHUNK_SIZE = COLUMN_COUNT << 16
 MIN_COSINE = 0.9999  # allows for the rounding of bfloat16
 
 
@@ -19,8 +21,9 @@ def sum_columns(tensor: Tensor) -> Tensor:
     values = (torch.view_as_real(values) if values.is_complex() else values).reshape(-1)
     size = len(values) - len(values) % COLUMN_COUNT
     sums = functional.pad(values[size:].double(), (0, size + COLUMN_COUNT - len(values)))
-    for start in range(0, size, CHUNK_SIZE):
-        chunk = values[start : min(size, start + CHUNK_SIZE)]
+    chunk_size = HOST_CHUNK_SIZE if values.is_cpu else DEVICE_CHUNK_SIZE
+    for start in range(0, size, chunk_size):
+        chunk = values[start : min(size, start + chunk_size)]
         sums += chunk.view(-1, COLUMN_COUNT).sum(0, dtype=torch.float64)
     return sums
 
