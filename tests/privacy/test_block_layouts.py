@@ -7,7 +7,7 @@ import torch
 from torch import nn
 
 from blockfed.testing import LocalCluster
-from blockfed.torch import join_federation, write_initial_model
+from blockfed.torch import join_federation, record_batch, write_initial_model
 
 CONFIG = """
 name = "layouts"
@@ -62,6 +62,9 @@ def test_held_blocks_advance_at_their_thresholds(tmp_path, has_modalities):
                 (site / "progress.safetensors").unlink(missing_ok=True)  # of the held blocks
                 for training_round in join_federation(model, site, timeout=60):
                     model.first.requires_grad_(index < trainer_count)
+                    record_batch(
+                        model, {"report": [True] * report_count, "pathology": [True] * 20000}
+                    )
                     model.zero_grad()
                     (model(report_count) - 1).square().mean().backward()
                     torch.optim.SGD(model.parameters(), lr=0.01).step()
