@@ -1,6 +1,5 @@
 """A private buffer that a new module has edited is not lost."""
 
-
 import torch
 from safetensors.torch import load_file
 from torch import nn

@@ -7,7 +7,7 @@ import sys
 
 import pytest
 import torch
-from safetensors.torch import load_model
+from safetensors.torch import load_file, load_model
 
 from blockfed import Client, Operator, VersionUnavailableError
 from blockfed.torch import join_continuously, join_federation
@@ -136,7 +136,8 @@ def test_request_during_a_job_loses_no_step(federation, trained_site, has_error)
     expected = [[[1, 0, 0]] * 2] * has_error
     assert read_next_job(federation, directory, number) == ([[1, 1, 1]] * 2, expected)
     assert federation.fetch_values("common", index + 1) == [1] * index + [0]
-    assert not list(directory.glob("*conflict*"))
+    (path,) = directory.glob("*conflict*")
+    assert not load_file(path)["local"].any()  # only the initial values were displaced
 
 
 def test_lightning_callback_answers_a_request(federation, trained_site):

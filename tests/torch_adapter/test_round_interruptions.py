@@ -79,8 +79,8 @@ def test_interrupted_validation_keeps_no_temporary_edit(
         interrupt()
 
     has_conflict = edit_model is swap_average and not has_copy  # the first boundary saved step 0
-    assert count_resumed_steps(directory) == [2 * has_copy, 2 * has_copy, 2 - has_conflict]
     assert len(list(directory.glob("private.conflict-*"))) == has_conflict
+    assert count_resumed_steps(directory) == [2 * has_copy, 2 * has_copy, 2 - has_conflict]
     assert (directory / "unsubmitted.safetensors").exists() != has_copy
     assert ("copy_progress" in caplog.text) != has_copy
 

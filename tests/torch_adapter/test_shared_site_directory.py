@@ -73,7 +73,7 @@ def test_statistics_of_an_evaluator_displace_no_unsubmitted_training(tmp_path):
 
 
 @pytest.mark.parametrize("source", ["initial", "random", "saved", "trained"])
-def test_only_values_from_outside_a_loop_are_preserved_on_entry(tmp_path, caplog, source):
+def test_all_values_but_the_saved_ones_are_preserved_on_entry(tmp_path, caplog, source):
     def restore_model(model):
         store = PrivateStore(tmp_path)
         store.restore_tensors(model.state_dict(keep_vars=True))
@@ -88,13 +88,13 @@ def test_only_values_from_outside_a_loop_are_preserved_on_entry(tmp_path, caplog
     models["saved"] = train_copy(models["initial"])
     models["trained"] = train_copy(models["saved"])
     restore_model(models["initial"]).save_tensors(models["saved"].state_dict(keep_vars=True))
-    expected_states = [copy_state(models[source])] if source == "trained" else []
+    expected_states = [copy_state(models[source])] if source != "saved" else []
 
     restore_model(models[source])
 
     assert_close(models[source].weight, models["saved"].weight)
     assert_close(read_conflicts(tmp_path), expected_states)
-    assert ("outside a loop" in caplog.text) == bool(expected_states)
+    assert ("replaces the module's private blocks" in caplog.text) == bool(expected_states)
 
 
 def test_evaluator_that_starts_first_does_not_set_the_initial_values(tmp_path):

@@ -320,7 +320,7 @@ def kill_after_checkpoint(site_directory, is_continuous):
 
 
 @pytest.mark.parametrize("is_continuous", [False, True])
-def test_newer_of_checkpoint_and_private_file_is_kept(
+def test_checkpoint_of_a_killed_job_goes_to_a_conflict_file(
     federation, start_process, caplog, is_continuous
 ):
     site_directory = federation.enroll_site()
@@ -331,10 +331,15 @@ def test_newer_of_checkpoint_and_private_file_is_kept(
     process = start_process(kill_after_checkpoint, site_directory, is_continuous)
     assert wait_for_exit_code(process) == -signal.SIGKILL
 
-    for index, expected_step_count in [(None, 2), (0, 2), (2, 3), (None, 3)]:
+    for index in (None, 0, 2, None):
         model = StepModel()
         if index is not None:
             model.load_state_dict(torch.load(site_directory / f"step-{index}.pt"))
         list(join_federation(model, site_directory, round_count=0, timeout=TIMEOUT))
-        assert model.local.sum() == expected_step_count
+        assert model.local.sum() == 2
+    paths = {int(load_file(x)["local"].sum()): x for x in site_directory.glob("*conflict*")}
+    assert paths.keys() == {0, 1, 3}
+    paths[3].replace(site_directory / "private.safetensors")
+    list(join_federation(model := StepModel(), site_directory, round_count=0, timeout=TIMEOUT))
+    assert model.local.sum() == 3
     assert caplog.text.count("an earlier job of this site was killed") == 1

@@ -1,10 +1,8 @@
-"""Values that a job with several ranks does not resume or preserve. See README.md."""
+"""An edit of a checkpoint on several ranks is not lost."""
 
-import pytest
 import torch
 from torch.nn.parallel import DistributedDataParallel
 
-from tests.torch_adapter.conftest import federation, shared_federation  # noqa: F401
 from tests.torch_adapter.test_loaded_version import NORM_BLOCKS
 from tests.torch_adapter.test_program_edits import EditFederation, enter_round
 from tests.torch_adapter.test_resumed_rank_statistics import build_model
@@ -22,7 +20,6 @@ def resume_edited_checkpoint(rank, site_directory):
         model.module[0].running_mean.fill_(7)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be another rank's statistics")
 def test_buffer_edit_of_a_checkpoint_goes_to_a_conflict_file(tmp_path):
     with EditFederation(tmp_path, build_model(), 1, NORM_BLOCKS) as edits:
         arguments = resume_edited_checkpoint, tmp_path, edits.site_directory
