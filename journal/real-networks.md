@@ -14,7 +14,9 @@ between the etcd supervisors, and discarded the late answer. A restarted replica
 | **Always ask, and use the last answer after 0.1 s or a failure** | Kept. A late answer serves the next attempt. A name that no longer exists loses its answer. |
 
 The lookups have their own daemon threads. On the event loop's executor, they would occupy the threads of a replica's disk.
-etcd resolves its peers' names itself.
+`health` and `site check` make single attempts, and reported healthy nodes as down; they now wait for the lookup first.
+
+etcd resolves its peers' names itself, and its dial timeout is below 5 s. Three new members still formed a quorum, after 16 s in one run, probably because Go shares a lookup between overlapping dials.
 
 ## Several addresses
 

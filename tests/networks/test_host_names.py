@@ -39,6 +39,8 @@ def restart_follower_and_kill_leader():
     federation.processes[follower].wait()
     federation.start_node(follower)
     run_blockfed("health", "--wait", 60)
+    run_blockfed("health", check=True)  # each new process starts without an answer
+    run_blockfed("site", "check", "site", check=True)
     federation.processes[leader].kill()
 
     federation.verify_round()

@@ -62,6 +62,7 @@ class OperatorSession(VersionReader):
     ) -> Reply:
         """Call one replica, whether or not it leads."""
         client = LeaderClient(self._network, [address], OutageLog(address.node))
+        self.run_coroutine(self._network.wait_for_lookup(address), None)
         try:
             return self.run_coroutine(client.call(endpoint, request), timeout)
         except TimeoutError:

@@ -11,7 +11,12 @@ from cryptography import x509
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Address
 from blockfed.security.authority import is_issued_by
-from blockfed.transport.connections.connector import ProxyError, open_connection, select_proxy
+from blockfed.transport.connections.connector import (
+    ProxyError,
+    open_connection,
+    select_proxy,
+    wait_for_lookup,
+)
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.tls import (
     SERVER_DOMAIN,
@@ -38,6 +43,7 @@ async def fetch_certificate(
     """Return the certificate that is presented for `address`, unverified."""
     host, port = gateway or (address.host, address.port)
     proxy = select_proxy(proxy, host, port)
+    await wait_for_lookup(host, port, proxy)
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             connection = await open_connection(host, port, proxy)

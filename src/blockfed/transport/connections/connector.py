@@ -35,6 +35,7 @@ from blockfed.transport.tls import (
 )
 
 MAX_PROXY_REPLY_BYTES = 16 << 10
+LOOKUP_TIMEOUT_SECONDS = 12  # glibc waits 5 s for each of up to three name servers
 
 Result = TypeVar("Result")
 
@@ -64,6 +65,13 @@ def read_environment_proxy() -> SplitResult | None:
 def select_proxy(proxy: SplitResult | None, host: str, port: int) -> SplitResult | None:
     """Return `proxy`, unless NO_PROXY excludes the target."""
     return proxy if proxy and not is_excluded_from_proxy(host, port) else None
+
+
+async def wait_for_lookup(host: str, port: int, proxy: SplitResult | None) -> None:
+    """Precede a single check with this, so that a slow name server does not use up its timeout."""
+    with contextlib.suppress(OSError, UnicodeError):  # the connection reports the cause
+        async with asyncio.timeout(LOOKUP_TIMEOUT_SECONDS):
+            await resolve_host(str(proxy.hostname) if proxy else host, port)
 
 
 async def open_connection(host: str, port: int, proxy: SplitResult | None) -> socket.socket:

@@ -32,6 +32,7 @@ from blockfed.transport.connections.connector import (
     open_stream,
     read_environment_proxy,
     select_proxy,
+    wait_for_lookup,
 )
 from blockfed.transport.connections.stream import ConnectionLostError, TlsStream
 from blockfed.transport.http import framing
@@ -95,8 +96,13 @@ class HttpNetwork:
     async def __aexit__(self, *exception_info: object) -> None:
         await self.close()
 
+    async def wait_for_lookup(self, address: Address) -> None:
+        host, port = self._gateway or (address.host, address.port)
+        await wait_for_lookup(host, port, select_proxy(self._proxy, host, port))
+
     async def fetch_server_certificate(self, address: Address, timeout: float) -> x509.Certificate:
         """Return the verified certificate that `address` presents to a new connection."""
+        await self.wait_for_lookup(address)
         stream = await self._open_stream(address, timeout)
         try:
             return stream.get_peer_certificate()
