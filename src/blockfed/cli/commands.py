@@ -1,11 +1,14 @@
 """The table of commands. A command's module is imported only to run or to list it."""
 
+import functools
 import pkgutil
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from pathlib import Path
 
 import typer
 
 from blockfed.errors import MissingExtraError
+from blockfed.storage.files import refuse_url
 
 # By command: its module in this package, and its function.
 COMMANDS = {
@@ -131,6 +134,7 @@ def add_commands(app: typer.Typer, arguments: Sequence[str]) -> None:
         except MissingExtraError as error:
             _add_unavailable_command(groups[group_name], name, error)
         else:
+            function = _refuse_urls(function)
             summary = (function.__doc__ or "").partition("\n\n")[0]  # the default is truncated
             groups[group_name].command(name, short_help=summary)(function)
 
@@ -142,6 +146,20 @@ def _add_group(groups: dict[str, typer.Typer], group_name: str) -> None:
         description = GROUP_DESCRIPTIONS[group_name]
         groups[group_name] = typer.Typer(help=description, no_args_is_help=True)
         groups[parent_name].add_typer(groups[group_name], name=name, short_help=description)
+
+
+def _refuse_urls(command: Callable[..., object]) -> Callable[..., object]:
+    """Return `command`, with a check of each of its path arguments before it runs."""
+
+    @functools.wraps(command)
+    def run_command(**arguments: object) -> object:
+        for value in arguments.values():
+            for item in value if isinstance(value, list | tuple) else [value]:
+                if isinstance(item, Path):
+                    refuse_url(item)
+        return command(**arguments)
+
+    return run_command
 
 
 def _select_commands(arguments: Sequence[str]) -> list[str]:

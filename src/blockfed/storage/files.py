@@ -4,16 +4,19 @@ import contextlib
 import errno
 import fcntl
 import os
+import re
 import tempfile
 import threading
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import IO
 
+from blockfed.errors import ConfigurationError
 from blockfed.storage.direct_io import write_directly
 from blockfed.storage.temporary_directory import create_temporary_directory
 
 TEMPORARY_SUFFIX = ".tmp"
+URL_SCHEME_PATTERN = re.compile(r"[A-Za-z][A-Za-z0-9+.-]*:")
 # A larger write takes huge pages for the page cache. A virtual machine may have returned those to
 # its host, and they then cost up to 4 s per GB. See journal/site-throughput.md.
 WRITE_BYTES = 256 << 10
@@ -90,9 +93,20 @@ def drop_cached_pages(descriptor: int) -> None:
         os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
+def refuse_url(path: Path) -> None:
+    """`Path` turns `s3://bucket` into a relative path whose first directory is `s3:`."""
+    if path.parts and URL_SCHEME_PATTERN.fullmatch(scheme := path.parts[0]):
+        raise ConfigurationError(
+            f"a path that starts with {scheme!r} is taken for a URL, and only local paths are "
+            "supported; mount that storage, or copy the files to or from a local directory. "
+            f"An existing local directory named {scheme!r} needs its absolute path"
+        )
+
+
 def create_directory(directory: Path) -> Path:
     """Create `directory` and its missing parents durably, accessible to the owner only."""
     if not directory.is_dir():
+        refuse_url(Path(directory.name))
         create_directory(directory.parent)
         directory.mkdir(mode=0o700, exist_ok=True)
         sync_directory(directory.parent)
