@@ -154,6 +154,7 @@ class _ClientNetwork(contextlib.AsyncExitStack):
         self.credentials = SimpleNamespace(peer=node.peer)
         network = node.network
         self.call, self.upload, self.download = network.call, network.upload, network.download
+        self.has_long_path = network.has_long_path
 
 
 async def _wait_forever(*_):
