@@ -29,7 +29,7 @@ Under a connection limit nothing is pipelined, because other requests wait for a
 |---|---|---|
 | A handshake, or an empty request? | A handshake | An empty request needs no new method of `Network`, but a third round trip, which outlasts an int4 encoding. |
 | What if the request comes during the handshake? | It waits for that attempt, for two handshake times at most | Otherwise a small model would open every connection twice. |
-| May an early attempt discover a connection limit? | No, and there are at most 9, or as many as were open before | With 29 workers and a limit of 2, 27 attempts would queue ahead of the real requests. |
+| May an early attempt discover a connection limit? | No, and there are at most 10, or as many as were open before | With 29 workers and a limit of 2, 27 attempts would queue ahead of the real requests. |
 | When does a waiting site connect? | At once, and 5 s before the deadline | Holding connections for the whole wait would break the 30 s idle timeout, on which a site's other processes rely. The site asks for the deadline only after 25 s. |
 
 Uploading during the encoding gained 0.75 s in a prototype. It was not built: the egress log has the payload's digest before the first byte leaves.

@@ -7,6 +7,8 @@ from collections.abc import Callable
 from blockfed.errors import BlockfedError
 
 STALL_SAMPLE_COUNT = 4
+FIRST_STALL_FRACTION = 0.25  # the leader replaces a silent worker after 1 s
+STALL_GROWTH_FACTOR = 1.25
 
 ProgressCallback = Callable[[int, int], None]  # (completed bytes, total bytes)
 
@@ -24,18 +26,26 @@ class Progress:
         self._callback = callback
         self._lock = threading.RLock()
         self._chunk_indexes: set[int] = set()
+        self._stall_fraction = FIRST_STALL_FRACTION
+        self._is_started = False  # before, handshakes and slow start explain a delay
 
     def reset_count(self) -> None:
         with self._lock:
             self.completed_bytes, self._chunk_indexes = 0, set()
 
-    async def wait_for_stall(self, seconds: float) -> None:
-        """Return once no byte has been added for `seconds`."""
+    async def wait_for_stall(self, max_seconds: float) -> None:
+        """Return once no byte has been added for `max_seconds`, or sooner after the first byte.
+
+        The shorter time grows with each return, so a slow link soon gets `max_seconds` too.
+        """
         completed_bytes, equal_count = self.completed_bytes, 0
-        while equal_count < STALL_SAMPLE_COUNT:
-            await asyncio.sleep(seconds / STALL_SAMPLE_COUNT)
+        fraction = self._stall_fraction
+        while equal_count < STALL_SAMPLE_COUNT / (1 if self._is_started else fraction):
+            await asyncio.sleep(fraction * max_seconds / STALL_SAMPLE_COUNT)
             previous_bytes, completed_bytes = completed_bytes, self.completed_bytes
             equal_count = equal_count + 1 if completed_bytes == previous_bytes else 0
+            self._is_started |= not equal_count
+        self._stall_fraction = min(STALL_GROWTH_FACTOR * fraction, 1)
 
     def add_chunk(self, index: int, size: int) -> None:
         """Count a chunk once, although another stream repeats the chunks of a failed one."""

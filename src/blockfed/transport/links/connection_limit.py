@@ -12,7 +12,7 @@ from enum import IntEnum
 from blockfed.protocol.rpc import Address
 from blockfed.transport.links.limit_estimate import LimitEstimate
 
-MIN_SPARE_SLOT_COUNT = 9  # a transfer's first streams, and a call
+MIN_SPARE_SLOT_COUNT = 10  # a transfer's first streams, and two polls
 PROOF_SECONDS = 10  # for which a successful connection rules out a lower limit
 
 
