@@ -11,7 +11,7 @@ URL = "s3://bucket/key"
     "arguments",
     [
         ["backup", URL],
-        ["version", "export", "--output", "gs://bucket/model.safetensors"],
+        ["version", "export", "--adapter", "gs://bucket/adapter"],
         ["init", "federation.toml", URL],
         ["status", "--directory", URL],
         ["site", "join", "site.token", "file:///site"],
