@@ -64,6 +64,16 @@ def test_no_upload_waits_near_the_deadline():
     assert max_count == 400
 
 
+def test_window_also_limits_uploads_that_are_declared_one_by_one():
+    window, waiting_count = AdmissionWindow(), 0
+    for index in range(400):
+        upload = build_upload(f"site-{index}", "report", None, state=UpdateState.UPLOADING)
+        window.start_pass(index / 1000, 600, 0, waiting_count + 1)
+        waiting_count += not window.acquire_slot(upload, 1, 0, index / 1000)
+
+    assert waiting_count == 400 - MIN_SLOT_COUNT
+
+
 def test_stalled_uploads_lose_their_slots():
     window = AdmissionWindow()
     uploads = [

@@ -10,6 +10,8 @@ from blockfed.model.config import ClusterConfig
 from blockfed.protocol.sites import MAX_ACCEPTANCE_DELAY_SECONDS, UpdateState
 from blockfed.server.coordinator.rules.uploads import PendingUpload, UploadQueue, limit_batch
 
+UNMEASURED_SECONDS = 4  # of an upload; under congestion, the workers' reports are seconds late
+
 
 def get_acceptance_deadline(complete_uploads: Iterable[PendingUpload]) -> float:
     """Return the time by which the backup of `complete_uploads` must start."""
@@ -32,16 +34,17 @@ class BurstHold:
     def renew_hold(self, now: float, remaining_seconds: float) -> None:
         """Start, renew or end the hold. The incomplete uploads need `remaining_seconds`.
 
-        A hold starts only with `batch_size` of them. It outlasts each renewal by
-        `batch_delay_seconds`, for TCP's retransmissions and for the last, slower uploads.
+        A hold starts only with `batch_size` of them, which end in time or have just started. It
+        outlasts each renewal by `batch_delay_seconds`, for TCP's retransmissions and slower sites.
         """
         complete = list(self._queue.by_state[UpdateState.COMPLETE])
         max_seconds = min(get_acceptance_deadline(complete) - now, MAX_ACCEPTANCE_DELAY_SECONDS)
-        delay_seconds = self._config.batch_delay_seconds
+        batch_size, delay_seconds = self._config.batch_size, self._config.batch_delay_seconds
         if max_seconds <= 0 or len(limit_batch(complete)) < len(complete):
             self._expires_at = -math.inf
-        elif remaining_seconds < max_seconds and (
-            self._queue.incomplete_count >= self._config.batch_size
+        elif (
+            self._count_new_uploads(now) >= batch_size
+            or (self._queue.incomplete_count >= batch_size and remaining_seconds < max_seconds)
             or (self.is_active(now) and remaining_seconds < delay_seconds)
         ):
             self._expires_at = now + delay_seconds
@@ -52,3 +55,7 @@ class BurstHold:
         return (
             now < self._expires_at and queue.incomplete_count > 0 and not queue.has_waiting_uploads
         )
+
+    def _count_new_uploads(self, now: float) -> int:
+        uploads = self._queue.by_state[UpdateState.UPLOADING]
+        return sum(now - upload.granted_at < UNMEASURED_SECONDS for upload in uploads)

@@ -13,6 +13,7 @@ from blockfed.server.coordinator.rules.uploads import PendingUpload
 MIN_WINDOW_SECONDS = 2.0  # of the highest measured ingest rate
 UPLOAD_DURATION_COUNT = 2  # in the window, so that the last uploads still fill the links
 MIN_REMAINDER_RATIO = 0.5  # to the slots; fewer waiting uploads could not fill the links later
+ARRIVAL_GAP_SECONDS = 0.2  # without a new upload, after which the waiting ones are the remainder
 MIN_SLOT_COUNT = 64  # also before the first measurement
 SLOT_TIMEOUT_FACTOR = 2  # in window durations, after which a slow or stalled upload frees its slot
 MAX_TRANSFER_SECONDS = 8  # a site whose own link needs longer starts without a slot
@@ -33,6 +34,7 @@ class AdmissionWindow:
         self._min_upload_seconds: float | None = None  # the bytes in flight over the rate
         self._probed_rate = 0.0  # `_max_rate` at the last probe
         self._probe_at = math.inf
+        self._arrived_at = -math.inf
         self._scale = 1.0  # during the current burst
         self._is_enforced = False
 
@@ -57,24 +59,31 @@ class AdmissionWindow:
         if not (sizes or self.is_delaying):
             self._scale = 1
         self._is_enforced = seconds_to_deadline > DEADLINE_MARGIN_SECONDS
+        if waiting_count > self._waiting_count:
+            self._arrived_at = now
         self._waiting_count, self.is_delaying = waiting_count, False
 
     def acquire_slot(self, upload: PendingUpload, size: int, seconds: float, now: float) -> bool:
         """Return whether `upload` may start. Its own link needs `seconds` for its `size` bytes."""
+        if self._is_enforced and seconds <= MAX_TRANSFER_SECONDS:
+            if not (self._has_space(size) or self._is_remainder(now)):
+                self.is_delaying = True
+                return False
+            self._uploads[upload] = now, size
+            self._slot_count += 1
+            self._slot_bytes += size
         self._waiting_count -= 1
-        if not self._is_enforced or seconds > MAX_TRANSFER_SECONDS:
-            return True
-        if (
-            self._slot_count >= MIN_SLOT_COUNT * self._scale
-            and self._slot_bytes + size > self._seconds * self._probed_rate * self._scale
-            and self._waiting_count > MIN_REMAINDER_RATIO * self._slot_count
-        ):
-            self.is_delaying = True
-            return False
-        self._uploads[upload] = now, size
-        self._slot_count += 1
-        self._slot_bytes += size
         return True
+
+    def _has_space(self, size: int) -> bool:
+        return (
+            self._slot_count < MIN_SLOT_COUNT * self._scale
+            or self._slot_bytes + size <= self._seconds * self._probed_rate * self._scale
+        )
+
+    def _is_remainder(self, now: float) -> bool:
+        is_small = self._waiting_count <= MIN_REMAINDER_RATIO * self._slot_count
+        return is_small and now >= self._arrived_at + ARRIVAL_GAP_SECONDS
 
     def _probe_rate(self, rate: float) -> None:
         is_rising = rate > MIN_RATE_RATIO * self._probed_rate
