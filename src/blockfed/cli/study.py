@@ -27,7 +27,7 @@ def resume_study(
     timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
-    """Accept updates again. The sites must start their jobs again."""
+    """Accept updates again. Sites without `site run` must start their jobs again."""
     with Operator(directory) as operator:
         number = operator.resume_study(timeout)
     print_result({"version_number": number}, f"Sites can train from version {number}.", as_json)

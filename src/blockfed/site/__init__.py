@@ -18,6 +18,8 @@ docs/storage.md lists the files of a site's directory that need a backup. These 
 - `upload-seconds`: The last upload's duration. If lost: the next update may count a round later.
 - `highest-version.json`, `attestation.json`: The highest version seen, and its proof. If lost: a
   fork or an old disk goes undetected once.
+- `code/STUDY/bundles/`, `jobs/`: Fetched training code, and the files of the running job. If lost:
+  the code is fetched again, and the job restarts.
 - `cache/`, `constants/`: The last version, and the downloaded chunks of the frozen base. If lost:
   it is downloaded again.
 """

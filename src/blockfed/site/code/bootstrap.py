@@ -16,6 +16,7 @@ from blockfed.site.training_script import BUNDLE_DIGEST_VARIABLE
 from blockfed.storage.records import read_record
 
 SPECIFICATION_FILE_NAME = "job.json"
+STOPPED_MESSAGE = "it was stopped before its launcher started it"
 
 
 class JobSpecification(Record):
@@ -30,6 +31,8 @@ class JobSpecification(Record):
 def run_job(job_directory: str) -> NoReturn:
     """Replace this process with the entry point, which gets its arguments."""
     try:
+        if not watchdog.is_job_active(job_directory):  # its directory may be gone
+            raise BlockfedError(STOPPED_MESSAGE)
         specification = read_record(Path(job_directory, SPECIFICATION_FILE_NAME), JobSpecification)
         _start_stop_watcher(job_directory, specification.stop_timeout_seconds)
         entry = specification.script or _unpack_bundle(job_directory, specification)
@@ -50,7 +53,7 @@ def _start_stop_watcher(job_directory: str, timeout: float) -> None:
     with Path(job_directory, watchdog.LOCK_FILE_NAME).open("rb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_SH)
         if not watchdog.is_job_active(job_directory):
-            raise BlockfedError("it has been stopped")
+            raise BlockfedError(STOPPED_MESSAGE)
         subprocess.Popen(
             watchdog.build_command("stop", job_directory, timeout, os.getpid()),
             stdin=subprocess.DEVNULL,
