@@ -72,6 +72,7 @@ def test_any_edit_of_the_content_is_refused(data):
         pytest.param([ENTRY, ("..\\x.py", b"")], "backslash", id="backslash"),
         pytest.param([ENTRY, ("a\x1b[2J.py", b"")], "unprintable", id="terminal_control"),
         pytest.param([ENTRY, ("a" * 256, b"")], "255 bytes", id="long_path"),
+        pytest.param([ENTRY, ("__pycache__/a.cpython-311.pyc", b"")], "compiled", id="bytecode"),
         pytest.param([ENTRY, ("Train.py", b"")], "same file", id="letter_case"),
         pytest.param([ENTRY, ("train.py/x", b"")], "same file", id="file_and_directory"),
         pytest.param([ENTRY, ("train.py", b"x")], "digest", id="duplicate"),
@@ -174,3 +175,9 @@ def test_difference_hides_no_statement():
     assert any("blob" in line and "NOT SHOWN" in line for line in lines)
     assert any(line.startswith("File empty is added") for line in lines)
     assert all(line.isprintable() and "same" not in line for line in lines)
+
+
+def test_difference_applies_a_declared_encoding():
+    bundle = build_bundle("# coding: utf-7\n# note+AAo-import hidden\n")
+
+    assert "+import hidden" in format_difference(None, bundle).split("\n")

@@ -150,6 +150,8 @@ def _check_paths(paths: Sequence[str]) -> None:
             )
         if not {"", ".", ".."}.isdisjoint(path.split("/")):
             raise BundleError(f"the path {path!r} is not a normalized path inside the bundle")
+        if path.casefold().endswith(".pyc"):  # Python would run it in place of the reviewed source
+            raise BundleError(f"the file {path!r} is compiled Python")
     directories = {str(parent) for path in paths for parent in PurePosixPath(path).parents}
     seen_paths: dict[str, str] = {}
     for path in (*sorted(directories), *paths):

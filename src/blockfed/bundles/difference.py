@@ -1,6 +1,7 @@
 """What a reviewer reads: the changes from one bundle to another, safe for a terminal."""
 
 import difflib
+import importlib.util
 from collections.abc import Iterator
 
 from blockfed.bundles.bundle import Bundle
@@ -29,7 +30,7 @@ def format_difference(old: Bundle | None, new: Bundle) -> str:
             lines.append(f"Binary file {path} is {change}. It is NOT SHOWN, and can contain code.")
         else:
             changes = list(_compare_lines(path, old_lines or [], new_lines))
-            lines += changes or [f"File {path} is {change}; it is empty, or only line ends differ."]
+            lines += changes or [f"File {path} is {change}; it is empty, or has the same text."]
     return "\n".join(lines)
 
 
@@ -41,12 +42,13 @@ def _describe_manifest(bundle: Bundle | None) -> list[str]:
 
 
 def _split_lines(bundle: Bundle | None, path: str) -> list[str] | None:
-    """Split where Python does, so that a carriage return hides no statement in a comment."""
+    """Read as Python does: a carriage return or a declared encoding can hide a statement."""
     content = bundle.contents.get(path, b"") if bundle else b""
     try:
-        lines = [line.decode() for line in content.splitlines()]
-    except UnicodeDecodeError:
+        text = importlib.util.decode_source(content)
+    except (LookupError, SyntaxError, ValueError):
         return None
+    lines = text.removesuffix("\n").split("\n") if text else []
     return ["\t".join(map(escape_text, line.split("\t"))) for line in lines]
 
 

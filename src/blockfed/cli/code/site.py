@@ -88,7 +88,9 @@ def show_code(
     """Print a bundle's files, and their difference from the last approved bundle. Nothing runs."""
     store = CodeStore(site_directory)
     bundle = _load_bundle(store, None if digest is None else parse_digest(digest), timeout)
-    earlier_digests = [other for other in store.read_approvals().recent if other != bundle.digest]
+    approvals = store.read_approvals()
+    digests = filter(None, (approvals.last_started, *approvals.recent))
+    earlier_digests = [x for x in digests if x not in (bundle.digest, *approvals.revoked)]
     previous = next(filter(None, map(store.find_bundle, reversed(earlier_digests))), None)
     manifest, changes = bundle.manifest, list_changed_files(previous, bundle)
     approver, difference = store.find_approval(bundle.digest), format_difference(previous, bundle)

@@ -125,7 +125,7 @@ def restore_backup(
             survivor_directory,
             latest.number,
         )
-    values = _build_values(snapshot, replay)
+    values = _build_values(snapshot, replay) | replay.code.select_values(replay.state)
     values |= _merge_charges(values, survivor_directory, backup_number, highest_number)
     values |= select_newer_statistics(values, survivor_directory)
     reports = list_pending_reports(source, restored, snapshot, backup_number, survivor_directory)
@@ -219,7 +219,7 @@ def _build_values(snapshot: Snapshot, replay: ActionReplay) -> dict[str, str]:
         logger.warning(message, format_names([site.name for site in expired_sites]))
     sites = (*replay.sites.values(), *expired_sites)
     values = {k: v for k, v in snapshot.values.items() if not k.startswith(OBSERVATION_PREFIX)}
-    values |= replay.changed_values | replay.code.select_values(replay.state)
+    values |= replay.changed_values
     if replay.state.feature_level < PROTOCOL_VERSION:
         values |= select_lost_workers(snapshot.values)
     return values | {SITE_PREFIX + site.name: site.model_dump_json() for site in sites}
