@@ -159,9 +159,9 @@ def test_requirements_are_read_as_pip_writes_them_and_compared(tmp_path):
 
 
 def test_difference_hides_no_statement():
-    old = build_bundle("a = 1\n", gone=b"x\n", same=b"y\n")
+    old = build_bundle("a = 1\n", gone=b"x\n", kept=b"y\n")
     source = "a = 1\n# note\rimport hidden\nb = '\x1b[1A\u202e'\n"
-    new = build_bundle(source, ["torch"], same=b"y\n", blob=b"\xff", empty=b"")
+    new = build_bundle(source, ["torch"], kept=b"y\n", blob=b"\xff", empty=b"")
 
     lines = format_difference(old, new).split("\n")
 
@@ -174,7 +174,7 @@ def test_difference_hides_no_statement():
     assert {"+import hidden", r"+b = '\x1b[1A\u202e'", "+requires: torch", "-x"} <= set(lines)
     assert any("blob" in line and "NOT SHOWN" in line for line in lines)
     assert any(line.startswith("File empty is added") for line in lines)
-    assert all(line.isprintable() and "same" not in line for line in lines)
+    assert all(line.isprintable() and "kept" not in line for line in lines)
 
 
 def test_difference_applies_a_declared_encoding():

@@ -42,7 +42,8 @@ index, path = int(os.environ["BLOCKFED_SITE_NAME"]), Path(sys.argv[1])
 model = torch.nn.Linear({step_capacity}, {site_count}, bias=False)
 step = path.read_text().count("\\n")
 directory = os.environ["BLOCKFED_SITE_DIRECTORY"]
-with join_continuously(model, directory, example_counts={{"*": 100}}) as site, path.open("a", 1) as log:
+log = path.open("a", buffering=1)
+with join_continuously(model, directory, example_counts={{"*": 100}}) as site:
     while not site.is_finished:
         time.sleep(0.3)
         if path.with_name("pause").exists():
