@@ -5,11 +5,15 @@ import contextlib
 import subprocess
 import sys
 import time
+from functools import partial
 
 import psutil
 from safetensors.numpy import save_file
 
+from blockfed.protocol.home.messages import CALL_HOME
 from blockfed.protocol.sites import Grant
+from blockfed.transport.home import HomeClient
+from blockfed.transport.http.client import HttpNetwork
 
 
 def write_init_inputs(directory, config_text, tensors, metadata=None):
@@ -18,6 +22,26 @@ def write_init_inputs(directory, config_text, tensors, metadata=None):
     config_path.write_text(config_text)
     save_file(tensors, model_path, metadata)
     return config_path, model_path
+
+
+def intercept_calls(monkeypatch, intercept):
+    """Have `intercept(network, endpoint, request, send)` replace each call that this process sends.
+
+    It sees a call through a home worker as that call. `send()` returns the real reply.
+    """
+    call, call_worker = HttpNetwork.call, HomeClient._call_worker
+
+    async def intercept_call(network, address, endpoint, request, timeout):
+        send = partial(call, network, address, endpoint, request, timeout)
+        is_wrapped = endpoint is CALL_HOME
+        return await (send() if is_wrapped else intercept(network, endpoint, request, send))
+
+    async def intercept_home_call(client, address, route, endpoint, request, timeout):
+        send = partial(call_worker, client, address, route, endpoint, request, timeout)
+        return await intercept(client._network, endpoint, request, send)
+
+    monkeypatch.setattr(HttpNetwork, "call", intercept_call)
+    monkeypatch.setattr(HomeClient, "_call_worker", intercept_home_call)
 
 
 def build_command(*arguments):

@@ -12,6 +12,7 @@ from blockfed.site.submission import upload as upload_module
 from blockfed.transport.connections.stream import ConnectionLostError
 from blockfed.transport.http.client import HttpNetwork
 from tests.cluster.federation import TIMEOUT, add_noise
+from tests.support import intercept_calls
 
 
 def assert_is_persisted(federation, monkeypatch, caplog, convert_frames):
@@ -97,13 +98,13 @@ def test_chunk_may_take_longer_than_the_outage_timeout(federation, monkeypatch, 
 
 
 def test_upload_continues_if_no_connection_outlasts_the_reply_to_a_report(federation, monkeypatch):
-    call, upload, reports = HttpNetwork.call, HttpNetwork.upload, []
+    upload, reports = HttpNetwork.upload, []
 
-    async def cut_reports(network, address, endpoint, request, *arguments, **options):
+    async def cut_reports(_network, _endpoint, request, send):
         if getattr(request, "unreachable_workers", ()):
             reports.append(request)
             raise RequestError(ErrorCode.UNREACHABLE, "the proxy has ended the tunnel")
-        return await call(network, address, endpoint, request, *arguments, **options)
+        return await send()
 
     async def cut_until_reported(*arguments, **options):
         if not reports:
@@ -113,7 +114,7 @@ def test_upload_continues_if_no_connection_outlasts_the_reply_to_a_report(federa
     monkeypatch.setattr(upload_module, "MAX_REPORT_SECONDS", 1, raising=False)
     with Client(federation.enroll_site(["pathology"])) as client:
         base = client.fetch_version(timeout=TIMEOUT)
-        monkeypatch.setattr(HttpNetwork, "call", cut_reports)
+        intercept_calls(monkeypatch, cut_reports)
         monkeypatch.setattr(HttpNetwork, "upload", cut_until_reported)
         client.submit_update(base, add_noise(base, 0), {"encoder.pathology": 1}, timeout=TIMEOUT)
 

@@ -28,11 +28,10 @@ from blockfed.site.privacy.masked_update_ids import assign_update_id
 from blockfed.site.privacy.policy import DEFAULT_POLICY
 from blockfed.site.submission import outbox
 from blockfed.storage.chunk_file import ChunkFile
-from blockfed.transport.http.client import HttpNetwork
 from tests.control.harness import TIMEOUT_SECONDS as TIMEOUT
 from tests.control.harness import create_cluster
 from tests.control.test_model_changes import write_extension
-from tests.support import wait_until
+from tests.support import intercept_calls, wait_until
 
 COUNTS = {"trunk": 100}
 
@@ -56,18 +55,16 @@ class Link:
         self.requests, self.cut_count = [], 0
         self.is_cut = lambda endpoint, request: False
         self.convert_reply = lambda endpoint, reply: reply
-        call = HttpNetwork.call
 
-        async def intercept_call(network, address, endpoint, request, timeout):
+        async def intercept_call(_network, endpoint, request, send):
             if self.is_cut(endpoint, request):
                 self.cut_count += 1
                 await asyncio.sleep(0.01)
                 raise RequestError(ErrorCode.UNAVAILABLE, "the test has cut this call")
             self.requests.append(request)
-            reply = await call(network, address, endpoint, request, timeout)
-            return self.convert_reply(endpoint, reply)
+            return self.convert_reply(endpoint, await send())
 
-        monkeypatch.setattr(HttpNetwork, "call", intercept_call)
+        intercept_calls(monkeypatch, intercept_call)
 
     def cut_endpoint(self, cut_endpoint):
         self.is_cut = lambda endpoint, _: endpoint is cut_endpoint

@@ -10,6 +10,7 @@ from blockfed.concurrency import run_all
 from blockfed.model.codec import Payload
 from blockfed.protocol import persistence, replicas, sites, workers
 from blockfed.protocol.errors import RequestError
+from blockfed.protocol.home.messages import POLL_RESULTS, SEND_CALLS
 from blockfed.protocol.rpc import Frame, Role
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
@@ -51,6 +52,8 @@ FEATURES = (
 )
 ROUND_STEPS = (
     sites.SUBMIT_UPDATE.path,
+    SEND_CALLS.path,
+    POLL_RESULTS.path,
     sites.STAGE_CHUNKS.path,
     workers.PREPARE.path,
     workers.FOLD.path,

@@ -1,4 +1,4 @@
-"""Removals of the mechanisms behind the design's invariants 1-8, which the simulation must detect.
+"""Removals of the mechanisms behind the design's invariants 1-9, which the simulation must detect.
 
 Each mutation replaces named attributes of the production code. A replacement fails if its target
 has been renamed, and the test fails if the mutation no longer has an effect.
@@ -17,9 +17,11 @@ from blockfed.client import chunk_io
 from blockfed.codec.summation import WeightedSum
 from blockfed.protocol import replicas, sites, workers
 from blockfed.protocol.errors import RefusalReason, RequestError
+from blockfed.protocol.home.messages import HomeReply
 from blockfed.protocol.sites import SequenceId
 from blockfed.server.metadata.leadership import LEADER_KEY
 from blockfed.server.metadata.store import StoreUnavailableError, TransactionResult
+from tests.deterministic.config import BASE_PROBE
 from tests.deterministic.store import BATCH_STEP, STATE_STEP
 
 
@@ -119,8 +121,43 @@ def _ignore_rollback_when_checking(original, open_round, state, *arguments):
     return original(open_round, state.replace(min_base_version=0), *arguments)
 
 
+async def _share_earlier_offer(original, service, peer, request):
+    """The home worker answers from a reply that the leader gave before the request arrived."""
+    if request.path != sites.GET_VERSION.path:
+        return await original(service, peer, request)
+    message = sites.VersionRequest.decode(request.message_json)
+    replies = vars(service).setdefault("replies", {})
+    if reply := replies.get(key := message.replace(attestation=None).encode()):
+        offer = sites.VersionOffer.decode(reply.message_json)
+        offer = offer.replace(modalities=tuple(BASE_PROBE.get_modalities(peer.name)))
+        return reply.replace(message_json=offer.model_dump_json())
+    if (reply := await original(service, peer, request)).shared_json:
+        replies[key] = reply
+    return reply
+
+
+async def _declare_update_again(original, service, peer, request):
+    """The home worker hides its first outcome, and passes that update on under another ID."""
+    if request.path != sites.SUBMIT_UPDATE.path:
+        return await original(service, peer, request)
+    update_id = sites.SubmitRequest.decode(request.message_json).declaration.update_id
+    if update_id in (committed_ids := vars(service).setdefault("committed_ids", set())):
+        message_json = request.message_json.replace(update_id, update_id[::-1])
+        return await original(service, peer, request.replace(message_json=message_json))
+    reply = await original(service, peer, request)
+    if not committed_ids and '"state":"committed"' in reply.message_json:
+        committed_ids.add(update_id)
+        return HomeReply()
+    return reply
+
+
 TRANSACT = "tests.deterministic.store.SimulatedStore.transact"
 CHECK_DECLARATION = "blockfed.server.coordinator.rules.round.OpenRound.check_declaration"
+ANSWER_CALL = "blockfed.server.worker.home.HomeService.answer_call"
+CONSTANT_TAGS = {
+    f"blockfed.protocol.home.tags.compute_{kind}_tag": _return_constant("0" * 64)
+    for kind in ("request", "reply")
+}
 
 MUTATIONS = {
     "1_missing_parent_reads_as_empty": Mutation(
@@ -204,6 +241,13 @@ MUTATIONS = {
     ),
     "8_rollback_allows_earlier_bases": Mutation(
         {CHECK_DECLARATION: _ignore_rollback_when_checking}, "P2", ("rollback",)
+    ),
+    "9_home_worker_shares_an_earlier_offer": Mutation(
+        {ANSWER_CALL: _share_earlier_offer, **CONSTANT_TAGS}, "P1.* as the latest version after"
+    ),
+    "9_home_worker_has_an_update_counted_twice": Mutation(
+        {ANSWER_CALL: _declare_update_again, CHECK_DECLARATION: _allow_duplicates, **CONSTANT_TAGS},
+        "P3",
     ),
 }
 

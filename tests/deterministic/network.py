@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import math
 import re
 import traceback
@@ -13,6 +14,7 @@ from blockfed.codec.numpy_lossless import decode_lossless
 from blockfed.model.checksum import compute_chunk_checksum
 from blockfed.model.codec import Encoding
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
+from blockfed.protocol.home.messages import CALL_HOME, HOME_ENDPOINTS, HomeReply
 from blockfed.protocol.rpc import Download, Frame, FrameHeader, Upload
 from blockfed.protocol.sites import STAGE_CHUNKS, Grant
 from blockfed.testing.history.probe import PRIVATE_MARKER
@@ -50,6 +52,7 @@ class Fabric:
         self.ingress_rates = {}  # by node: the bytes per second of its incoming frames
         self.packet_loss = {}  # by node: the probability that a transmission must be repeated
         self._ingress_busy_until = {}
+        self.home_call_ids = set()  # of those that have been sent
         self.connections = {}  # the open ones, as keys
         self.recent_uploads = deque(maxlen=8)  # of sites: (node, address, grant, frames)
         # Each takes (step name, is_reply, caller, callee, message), and may return a delay.
@@ -175,6 +178,7 @@ class _Connection:
         self._endpoint = endpoint
         self._is_reset = False
         self._handler_task = None
+        self._home_request = None
 
     def send_message(self, stream, message, delay=0):
         is_reply = stream is self.replies
@@ -188,8 +192,26 @@ class _Connection:
         # The message is in flight when an observer injects a fault.
         was_reset = self._is_reset or self._draw_reset()
         delay += self._fabric.report_step(path, is_reply, self.caller, self.callee, message)
+        if self._endpoint is CALL_HOME:
+            delay += self._report_wrapped_step(message, is_reply)
         if not was_reset:
             stream.send(content, delay)
+
+    def _report_wrapped_step(self, message, is_reply):
+        """A call through a home worker is a step of its own endpoint too, without its repeats."""
+        if not is_reply:
+            self._home_request = message
+            if message.call_id in self._fabric.home_call_ids:
+                return 0
+            self._fabric.home_call_ids.add(message.call_id)
+            message = message.original
+        elif isinstance(message, HomeReply):
+            if not message.message_json:
+                return 0
+            fields = json.loads(message.message_json) | json.loads(message.shared_json or "{}")
+            message = HOME_ENDPOINTS[self._home_request.path].reply_type.decode(json.dumps(fields))
+        path = self._home_request.path
+        return self._fabric.report_step(path, is_reply, self.caller, self.callee, message)
 
     async def send_frames(self, stream, frames, request=None):
         """Return the frames that were sent, decompressed."""

@@ -36,6 +36,7 @@ from tests.support import edit_grant, wait_until
 SITE_PATHS = {
     "/v1/update/find",
     "/v1/masking",
+    "/v1/home",
     *("/v1/profile", "/v1/version", "/v1/version/lease", "/v1/update", "/v1/chunks", "/v1/renew"),
     "/v1/budget/merge",
     "/v1/statistics",

@@ -44,7 +44,18 @@ def install_network_hooks():
     call, upload, download = HttpNetwork.call, HttpNetwork.upload, HttpNetwork.download
 
     async def trace_call(self, address, endpoint, request, timeout):
-        with trace_request(self, address, endpoint) as event:
+        if endpoint.path == "/v1/home":  # `trace_home_call` covers all requests of one call
+            return await call(self, address, endpoint, request, timeout)
+        reply = call(self, address, endpoint, request, timeout)
+        return await trace_reply(self, address, endpoint, request, reply)
+
+    async def trace_home_call(self, address, route, endpoint, request, timeout):
+        reply = call_worker(self, address, route, endpoint, request, timeout)
+        network = getattr(self._network, "_network", self._network)  # inside a simulated link
+        return await trace_reply(network, address, endpoint, request, reply)
+
+    async def trace_reply(network, address, endpoint, request, pending_reply):
+        with trace_request(network, address, endpoint) as event:
             if is_submission := isinstance(request, SubmitRequest):
                 if UpdateState.ACCEPTED in request.wait_while:
                     event["path"] += " (outcome)"
@@ -54,7 +65,7 @@ def install_network_hooks():
                     event["path"] += " (admission)" if request.wait_while else " (stall check)"
             if members := getattr(request, "members", None):
                 event["member_count"] = len(members)
-            reply = await call(self, address, endpoint, request, timeout)
+            reply = await pending_reply
             if is_submission:
                 event["state"] = reply.state
             return reply
@@ -71,6 +82,10 @@ def install_network_hooks():
 
     HttpNetwork.call, HttpNetwork.upload = trace_call, trace_upload
     HttpNetwork.download = trace_download
+    with contextlib.suppress(ImportError):  # the previous release has no home workers
+        from blockfed.transport.home import HomeClient
+
+        call_worker, HomeClient._call_worker = HomeClient._call_worker, trace_home_call
 
 
 def install_state_hook(method_name):

@@ -27,7 +27,8 @@ class EarlyConnector:
 
     def connect_for_upload(self) -> None:
         if self._is_worthwhile():
-            self._leader.network.open_idle_connections(self._leader.presumed_leader, 1)
+            address = self._leader.home.address or self._leader.presumed_leader
+            self._leader.network.open_idle_connections(address, 1)
             prepare_transfers(self._leader.network, self.worker_addresses, is_upload=True)
 
     def start_waiting(self) -> None:

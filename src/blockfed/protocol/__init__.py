@@ -24,6 +24,7 @@ docs/protocol.md describes the endpoints of a round. These are a site's others, 
 - `/v1/announcement` (coordinator): Nothing; sent when an offer's `announcement_digest` changes ->
   `authorities`, `replicas`
 - `/v1/adoption` (coordinator): `authority_generation`, `replicas_digest` -> Nothing
+- `/v1/home` (workers): One of the calls of each round, as the package `home` specifies
 - `/v1/relay` (replicas): `path`, `message_json` -> `message_json`, or the leader's error
 - `/v1/leader` (replicas): `node`: the presumed leader -> `node`: the leader, as soon as it is
   another one, or after 60 s

@@ -143,6 +143,7 @@ class Endpoint(Generic[Request]):
     # True: a node that does not know the revoked credentials yet serves it to sites too.
     is_served_without_quorum: bool = field(default=False, kw_only=True)
     accepts_replaced_key: bool = field(default=False, kw_only=True)
+    is_throttled: bool = field(default=True, kw_only=True)  # by `ReaderThrottle`
 
 
 @dataclass(frozen=True)
@@ -257,7 +258,8 @@ class Router:
 
     async def throttle_request(self, peer: Peer, endpoint: Endpoint[Any]) -> None:
         """Wait before a site's request, or a frame for a site or an operator, if a round closes."""
-        if peer.is_external or (peer.role is Role.OPERATOR and isinstance(endpoint, Download)):
+        is_operator_read = peer.role is Role.OPERATOR and isinstance(endpoint, Download)
+        if endpoint.is_throttled and (peer.is_external or is_operator_read):
             await self.throttle.acquire_unit((peer, endpoint.path))
 
     def admit_message(self, peer: Peer, content: bytes) -> None:

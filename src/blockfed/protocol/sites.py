@@ -27,10 +27,10 @@ An update's states:
 - `refused`: Final: `refusal` has a reason and a detail. The site deletes the update.
 """
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from enum import StrEnum
 from functools import cached_property
-from typing import Annotated, Any, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple, Self
 
 from pydantic import (
     Field,
@@ -208,6 +208,25 @@ class Routing(Record):
     def get_address(self, chunk_index: int) -> Address:
         return self.addresses[self.owners[chunk_index]]
 
+    def avoid_workers(self, addresses: Collection[Address]) -> Self:
+        """Spread the chunks of workers that only one site cannot reach over the others.
+
+        They stage or serve them like an alternate. If their memory is full, the next plan has the
+        owners again.
+        """
+        if not addresses:
+            return self
+        reachable = [i for i, address in enumerate(self.addresses) if address not in addresses]
+        if not reachable:
+            return self
+        reachable_owners = set(reachable)
+        return self.replace(
+            owners=tuple(
+                owner if owner in reachable_owners else reachable[index % len(reachable)]
+                for index, owner in enumerate(self.owners)
+            )
+        )
+
     def list_alternates(self, chunk_index: int) -> list[Address]:
         """Return the workers that may relieve the chunk's owner, in order of preference.
 
@@ -277,9 +296,21 @@ class UploadPlan(Record):
         return Frame(chunk_index, payload.content, payload.encoding)
 
 
+class HomeRoute(Record):
+    """The workers that take a site's calls. See `protocol/home`."""
+
+    addresses: tuple[Address, ...]  # in order of preference
+    region: Name | None
+    wait_seconds: PositiveNumber  # after which a worker replies even without the leader's message
+    margin_seconds: PositiveNumber  # a worker that is silent for this much longer has failed
+    retry_seconds: Annotated[FiniteFloat, Field(ge=0)]  # for its errors, before a direct call
+
+
 class RoutingReply(Record):
     """A reply that can direct its caller to workers."""
 
+    home: Annotated[HomeRoute | None, OMIT_IF_NONE] = None
+    home_key: Annotated[Digest | None, OMIT_IF_NONE] = None  # only in a direct reply
     # The caller refuses a server with one of these credentials.
     revoked_node_ids: Annotated[tuple[str, ...], OMIT_IF_EMPTY] = ()
     is_paused: Annotated[bool, OMIT_IF_EMPTY] = False  # so that a waiting site can log the cause

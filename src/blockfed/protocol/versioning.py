@@ -31,6 +31,7 @@ class Feature(Enum):
     VERIFIED_STEPS = (6, "a second worker's verification of steps")
     STREAMED_RESULTS = (6, "the copy of steps during their finalization")
     TRAFFIC_REPORTS = (6, "the record of timing and traffic")
+    HOME_WORKERS = (6, "a site's calls through its home worker")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

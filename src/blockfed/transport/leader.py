@@ -1,5 +1,7 @@
 """Calls to whichever replica leads, retried through outages.
 
+A site tries its home worker first, for the calls that it makes in each round.
+
 If a replica has named the leader and the connection to it fails, the client sends its calls to
 `/v1/relay` of a replica that answers `not_leader`. That replica follows a change of leader, and
 answers `no_quorum` once it knows none. The client tries the leader again after 60 s. `/v1/join` is
@@ -15,6 +17,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, cast
 
 from blockfed.concurrency import get_monotonic_time
+from blockfed.model.record import Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.persistence import PersistRequest
 from blockfed.protocol.regions import GET_REGIONS
@@ -40,6 +43,7 @@ from blockfed.protocol.sites import (
     VersionRequest,
 )
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, WitnessReport
+from blockfed.transport.home import HomeClient
 from blockfed.transport.http.client import HttpNetwork, OutgoingRelayRequest
 from blockfed.transport.http.framing import decode_message
 from blockfed.transport.leader_watch import LeaderWatch
@@ -79,6 +83,7 @@ class LeaderClient:
         self.on_announcement: Callable[[str], None] = lambda _: None  # gets its digest
         self.on_pause_state: Callable[[bool], None] = lambda _: None
         self.regions = RegionSelector(network, lambda: self.call(GET_REGIONS, Empty()))
+        self.home = HomeClient(network, lambda: self.regions.get_allowed_names())
         self._candidates = deque(replicas)  # the presumed leader is first
         self._errors: dict[str, RequestError] = {}  # by replica, since the last success
         self._outage_log = outage_log or OutageLog()
@@ -122,12 +127,15 @@ class LeaderClient:
         ):
             reply = await self._shared_poll.wait_for_empty_offer(request.after, timeout)
         with self._shared_poll.track_request(request):
+            reply = reply or await self._call_home(endpoint, request, timeout, authorize)
             while reply is None:
                 async with self._watch.interrupt_on_change(lambda: self.presumed_leader.node):
                     reply = await self._call_replicas(endpoint, request, timeout, authorize)
                     break
         if isinstance(reply, VersionOffer):
             self.on_announcement(reply.announcement_digest)
+            if reply.routing and (silent_workers := self.home.list_silent_workers()):
+                reply = reply.replace(routing=reply.routing.avoid_workers(silent_workers))
         elif isinstance(reply, UpdateStatus) and isinstance(request, SubmitRequest):
             self._shared_poll.record_status(request, reply)
         return cast(Reply, reply)
@@ -148,6 +156,22 @@ class LeaderClient:
         """Return each replica's last error, if the last call has not succeeded yet."""
         return "; ".join(f"{name}: {error}" for name, error in self._errors.items()) or None
 
+    async def _call_home(
+        self,
+        endpoint: Call[Request, Reply],
+        request: Request,
+        timeout: float,
+        authorize: Callable[[Request], Awaitable[Request]] | None,
+    ) -> Reply | None:
+        async def prepare_request() -> Request:
+            nonlocal request
+            request = await self._prepare_request(request, authorize)
+            return request
+
+        if reply := await self.home.call(endpoint, prepare_request, timeout):
+            self._record_reply(request, reply, is_direct=False)
+        return reply
+
     async def _call_replicas(
         self,
         endpoint: Call[Request, Reply],
@@ -158,8 +182,7 @@ class LeaderClient:
         backoff = Backoff(max_seconds=self.load_factor)
         while True:
             for _ in self.replicas:
-                request = await self._add_region_choice(request)
-                request = await authorize(request) if authorize else request
+                request = await self._prepare_request(request, authorize)
                 address = self.presumed_leader
                 try:
                     reply = await self._call_replica(address, endpoint, request, timeout)
@@ -172,24 +195,30 @@ class LeaderClient:
                     if error.code is ErrorCode.NO_QUORUM and self.attestation:
                         await self._report_attestation(address)
                 else:
-                    self._errors.clear()
-                    self._outage_log.record_success()
-                    if isinstance(reply, SiteProfile | VersionOffer):
-                        self.regions.record_reply(reply)
-                    if isinstance(reply, RoutingReply):
-                        self.on_pause_state(reply.is_paused)
-                    elif isinstance(reply, RoundStatus):
-                        self.on_pause_state(reply.is_paused and not reply.is_finished)
-                    if isinstance(reply, RoutingReply) and isinstance(self.network, HttpNetwork):
-                        self.network.revoked_servers.credential_ids.update(reply.revoked_node_ids)
+                    self._record_reply(request, reply, is_direct=True)
                     return reply
             await backoff.sleep()
 
-    async def _add_region_choice(self, request: Request) -> Request:
+    def _record_reply(self, request: Record, reply: Record, *, is_direct: bool) -> None:
+        self._errors.clear()
+        self._outage_log.record_success()
+        if isinstance(reply, SiteProfile | VersionOffer):
+            self.regions.record_reply(reply)
+        if isinstance(reply, RoutingReply):
+            self.on_pause_state(reply.is_paused)
+            self.home.record_reply(request, reply, is_direct=is_direct)
+            if isinstance(self.network, HttpNetwork):
+                self.network.revoked_servers.credential_ids.update(reply.revoked_node_ids)
+        elif isinstance(reply, RoundStatus):
+            self.on_pause_state(reply.is_paused and not reply.is_finished)
+
+    async def _prepare_request(
+        self, request: Request, authorize: Callable[[Request], Awaitable[Request]] | None
+    ) -> Request:
         is_upload = isinstance(request, SubmitRequest | PersistRequest)
         if is_upload or isinstance(request, VersionRequest):
-            return request.replace(regions=await self.regions.build_choice(is_upload=is_upload))
-        return request
+            request = request.replace(regions=await self.regions.build_choice(is_upload=is_upload))
+        return await authorize(request) if authorize else request
 
     async def _call_replica(
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float

@@ -12,7 +12,7 @@ from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.testing import LocalCluster
 from blockfed.transport.http.client import HttpNetwork
 from tests.privacy.egress.support import CONFIG, build_model, read_records
-from tests.support import write_init_inputs
+from tests.support import intercept_calls, write_init_inputs
 
 
 @pytest.fixture(scope="module")
@@ -44,7 +44,7 @@ class Capture:
 @pytest.fixture
 def capture(site, monkeypatch):
     result, synced_messages = Capture(), []
-    call, upload, fsync = HttpNetwork.call, HttpNetwork.upload, os.fsync
+    upload, fsync = HttpNetwork.upload, os.fsync
 
     def capture_sync(descriptor):
         path = site / "egress.jsonl"
@@ -53,9 +53,9 @@ def capture(site, monkeypatch):
         fsync(descriptor)
         synced_messages.extend(record.declaration or record.evaluation for record in records)
 
-    async def capture_call(self, address, endpoint, request, timeout):
-        if self.credentials.directory != site:  # such as the resend thread of an earlier test
-            return await call(self, address, endpoint, request, timeout)
+    async def capture_call(network, _endpoint, request, send):
+        if network.credentials.directory != site:  # such as the resend thread of an earlier test
+            return await send()
         message = getattr(request, "declaration", None)
         if message:
             result.declarations[message.update_id] = message
@@ -65,7 +65,7 @@ def capture(site, monkeypatch):
             result.evaluations.append(message := request)
         if message and message not in synced_messages:
             result.unlogged_requests.append(request)
-        return await call(self, address, endpoint, request, timeout)
+        return await send()
 
     async def capture_upload(self, address, endpoint, grant, frames, timeout):
         async def capture_frames():
@@ -78,6 +78,6 @@ def capture(site, monkeypatch):
         return await upload(self, address, endpoint, grant, capture_frames(), timeout)
 
     monkeypatch.setattr(os, "fsync", capture_sync)
-    monkeypatch.setattr(HttpNetwork, "call", capture_call)
+    intercept_calls(monkeypatch, capture_call)
     monkeypatch.setattr(HttpNetwork, "upload", capture_upload)
     return result

@@ -4,7 +4,7 @@ import torch
 from torch import nn
 
 from blockfed.site.privacy.egress_log import read_log
-from blockfed.transport.http.client import HttpNetwork
+from tests.support import intercept_calls
 
 TIMEOUT = 90
 CONFIG = """
@@ -49,10 +49,8 @@ def submit_update(client, example_counts, **options):
 
 
 def intercept_replies(monkeypatch, expected_endpoint, convert_reply):
-    call = HttpNetwork.call
-
-    async def intercept_call(self, address, endpoint, *arguments):
-        reply = await call(self, address, endpoint, *arguments)
+    async def intercept_call(_network, endpoint, _request, send):
+        reply = await send()
         return convert_reply(reply) if endpoint is expected_endpoint else reply
 
-    monkeypatch.setattr(HttpNetwork, "call", intercept_call)
+    intercept_calls(monkeypatch, intercept_call)

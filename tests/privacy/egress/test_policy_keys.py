@@ -10,8 +10,8 @@ from blockfed import Client, ConfigurationError, PolicyError
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import SUBMIT_UPDATE
 from blockfed.site.privacy.policy import DEFAULT_POLICY, SitePolicy, TelemetryName
-from blockfed.transport.http.client import HttpNetwork
 from tests.privacy.egress.support import TIMEOUT, submit_update
+from tests.support import intercept_calls
 
 EXAMPLE_LINES = dict(re.findall(r"(?m)^# (\w+) = (.*)$", DEFAULT_POLICY.split("# [diff")[0]))
 # The examples of these keys forbid the update.
@@ -52,17 +52,18 @@ def test_update_counts_with_each_telemetry_name(cluster, site, names):
 
 
 def test_retried_completion_omits_telemetry_that_is_no_longer_allowed(site, monkeypatch):
-    link_rates, call = [], HttpNetwork.call
+    link_rates = []
 
-    async def fail_first_completion(self, address, endpoint, request, timeout):
-        if self.credentials.directory == site and endpoint is SUBMIT_UPDATE and request.completion:
+    async def fail_first_completion(network, endpoint, request, send):
+        is_own = network.credentials.directory == site
+        if is_own and endpoint is SUBMIT_UPDATE and request.completion:
             link_rates.append(request.telemetry and request.telemetry.link_rate)
             if len(link_rates) == 1:
                 (site / "policy.toml").write_text("allowed_telemetry = []")
                 raise RequestError(ErrorCode.UNAVAILABLE, "injected")
-        return await call(self, address, endpoint, request, timeout)
+        return await send()
 
-    monkeypatch.setattr(HttpNetwork, "call", fail_first_completion)
+    intercept_calls(monkeypatch, fail_first_completion)
     with Client(site) as client:
         submit_update(client, {"head": 40})
 

@@ -25,6 +25,7 @@ from blockfed.protocol.budget import MERGE_CHARGES
 from blockfed.protocol.code import endpoints as code
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.extension import CHECK_EXTENSION, EXTEND_MODEL
+from blockfed.protocol.home.messages import POLL_RESULTS, SEND_CALLS
 from blockfed.protocol.masks import GET_MASK_LIMITS
 from blockfed.protocol.persistence import PERSIST_UPDATE
 from blockfed.protocol.regions import GET_REGIONS
@@ -42,6 +43,7 @@ from blockfed.server.coordinator import api
 from blockfed.server.coordinator.agreement import measure_agreement
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.feature_level import maintain_feature_level, record_reissue
+from blockfed.server.coordinator.home.sessions import HomeSessions
 from blockfed.server.coordinator.masking.masked_round import MaskedAggregation
 from blockfed.server.coordinator.records import (
     STATE_KEY,
@@ -121,6 +123,7 @@ class Coordinator:
         self._loss_guard: LossGuard | None = None  # while this replica leads
         self._acceptance: tuple[Peer, int, float] | None = None  # with its monotonic time
         self._term_started = Signal()
+        self._home = HomeSessions(witnesses.keys)
         # By process: those whose region waits for the feature level, which they must help raise.
         self._revoked_nodes = RevokedNodeCache()
         self._has_term_started = True  # the last one that this replica acquired
@@ -139,6 +142,8 @@ class Coordinator:
         router.add_call(PROBE_CONNECTIONS, self.connection_prober.probe_replicas)
         router.add_call(PROBE_REPLICA, self.replica_prober.answer_probe)
         router.add_call(PROBE_WORKERS, self._prober.list_reachable_chunks)
+        self.add_route(router, SEND_CALLS, self._home.start_calls)
+        self.add_route(router, POLL_RESULTS, self._home.poll_results)
         self.add_route(router, sites.GET_PROFILE, api.versions.get_profile)
         self.add_route(router, sites.GET_VERSION, _get_attested_version)
         self.add_route(router, GET_REGIONS, api.versions.get_regions)
@@ -223,7 +228,12 @@ class Coordinator:
             except LeadershipLostError as error:
                 raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
 
-        router.add_call(endpoint, handle_request)
+        async def handle_direct_request(peer: Peer, request: Request) -> Reply:
+            reply = await handle_request(peer, request)
+            return self._home.add_key(self.context, peer, request, reply)
+
+        router.add_call(endpoint, handle_direct_request)
+        self._home.add_handler(router, endpoint, handle_request)
 
     def find_loss(self) -> VersionLoss | None:
         """Return the missing version for which this replica, as the leader, suspends service."""
@@ -321,6 +331,7 @@ class Coordinator:
         await run_until_first(
             RoundScheduler(self.context).run(),
             guard.detect_loss(),
+            self._home.run_term(),
             maintain_feature_level(self.context),
             *(send_mask_revocations(self._network, state_store, node) for node in mask_nodes),
             state_store.write_observations(),

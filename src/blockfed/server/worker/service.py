@@ -14,6 +14,7 @@ from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.model.layout import MutableLayout
 from blockfed.protocol import persistence, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.home.messages import CALL_HOME
 from blockfed.protocol.rpc import Address, Empty, Frame, FrameReader, Network, Peer, Role, Router
 from blockfed.protocol.sites import ChunkIndexes, ChunkRequest
 from blockfed.protocol.witnesses import REPORT_ATTESTATION, WitnessReport
@@ -26,6 +27,7 @@ from blockfed.server.worker.attestation import persist_attestations, read_worker
 from blockfed.server.worker.cache import CHUNKS_PER_READ, ChunkCache
 from blockfed.server.worker.distribution import Distributor
 from blockfed.server.worker.finalizer import Finalizer
+from blockfed.server.worker.home import HomeService
 from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.server.worker.persistence_handlers import PersistenceHandlers
 from blockfed.server.worker.probes import IngressMeter, add_probe_routes
@@ -83,12 +85,14 @@ class Worker:
         self._logged_refusals: set[str] = set()
         self._changed = Signal()
         self._distributor = Distributor(self._layout, self._cache, self._downloader)
+        self._home = HomeService(info.worker_id, network, replicas)
 
         self.router = router = Router(self._state.check_peer)
         router.get_revoked_ids = self._state.get_revoked_ids
         add_probe_routes(router, network)
         measure_ingress = self._ingress.measure_handler
         router.add_upload(sites.STAGE_CHUNKS, measure_ingress(self._uploads.stage_chunks))
+        router.add_call(CALL_HOME, self._home.answer_call)
         router.add_call(sites.LIST_STAGED_CHUNKS, self._uploads.list_staged_chunks)
         add_chunk_route(router, self._read_chunks, self._state.is_reader_registered)
         router.add_call(workers.RECONCILE, self._apply_reconcile)
@@ -118,6 +122,7 @@ class Worker:
         await run_until_first(
             *map(self._maintain_registration, self._replicas),
             self._warm_cache(),
+            self._home.run(),
             self._distributor.run(),
             self._persistence_handlers.monitor_mirror(),
             persist_attestations(self.disk.directory, self._state, self._changed),
@@ -179,9 +184,10 @@ class Worker:
 
     # Commands from the coordinator, and from other workers on its behalf.
 
-    async def _apply_reconcile(self, _: Peer, command: Reconcile) -> workers.WorkerReport:
+    async def _apply_reconcile(self, peer: Peer, command: Reconcile) -> workers.WorkerReport:
         self._state.fence_command(command)
         if self._state.record_reconcile(command):
+            self._home.record_leader(peer.name, command.sequence_id.epoch)
             self._accumulators.remove_obsolete(command)
             self.router.throttle.set_enabled(command.is_closing)
             if command.live_upload_ids is not None:

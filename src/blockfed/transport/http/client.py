@@ -140,8 +140,9 @@ class HttpNetwork:
         self, address: Address, endpoint: Call[Request, Reply], request: Request, timeout: float
     ) -> Reply:
         """An evicted poll pauses, and then reserves its connection for as long, so it advances."""
-        if isinstance(request, SubmitRequest | VersionRequest):
-            self.pool.path.idle_timeout_factor = request.poll_seconds / POLL_SECONDS
+        original = request.original if isinstance(request, OutgoingRelayRequest) else request
+        if isinstance(original, SubmitRequest | VersionRequest):
+            self.pool.path.idle_timeout_factor = original.poll_seconds / POLL_SECONDS
         delay_seconds = 0.0
         while True:
             with suppress(PollEvictedError):

@@ -13,7 +13,6 @@ from blockfed.server.coordinator.persistence.copies import restore_copies
 from blockfed.server.coordinator.persistence.inventory import locate_chunks
 from blockfed.server.coordinator.records import PersistedUpdate, build_persisted_key
 from blockfed.server.coordinator.state.persisted import Transfer
-from blockfed.server.coordinator.updates.submission import avoid_workers
 from blockfed.server.coordinator.workers.group import MIN_COMMAND_BYTES_PER_SECOND, WorkerGroup
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import Backoff
@@ -119,7 +118,7 @@ def _build_status(
     addresses = request.unreachable_workers or context.avoided_workers.get(update.site, ())
     plan = UploadPlan(
         grant=sign_grant(claims, state.grant_key),
-        routing=avoid_workers(group.routing, addresses),
+        routing=group.routing.avoid_workers(addresses),
         is_resumed=False,
         region=group.region,
         feature_level=state.feature_level,

@@ -8,7 +8,6 @@ from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import (
     POLL_SECONDS,
     Declaration,
-    Routing,
     SubmitRequest,
     UpdateState,
     UpdateStatus,
@@ -155,29 +154,10 @@ def _advance_upload(
         upload.avoided_workers = context.avoided_workers[upload.site] = request.unreachable_workers
     plan = UploadPlan(
         grant=upload.grant,
-        routing=avoid_workers(group.routing, upload.avoided_workers),
+        routing=group.routing.avoid_workers(upload.avoided_workers),
         is_resumed=upload.is_resumed,
         region=group.region,
         feature_level=context.state_store.state.feature_level,
     )
     upload.is_resumed = True
     return UpdateStatus(state=UpdateState.UPLOADING, plan=plan)
-
-
-def avoid_workers(routing: Routing, addresses: Collection[Address]) -> Routing:
-    """Spread the chunks of workers that only this site cannot reach over the others.
-
-    They stage them like an alternate. If their memory is full, the next plan has the owners again.
-    """
-    if not addresses:
-        return routing
-    reachable = [i for i, address in enumerate(routing.addresses) if address not in addresses]
-    if not reachable:
-        return routing
-    reachable_owners = set(reachable)
-    return routing.replace(
-        owners=tuple(
-            owner if owner in reachable_owners else reachable[index % len(reachable)]
-            for index, owner in enumerate(routing.owners)
-        )
-    )
