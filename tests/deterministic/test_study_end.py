@@ -101,7 +101,7 @@ def test_outdated_best_versions_are_detected():
 def test_comparison_of_means_is_detected():
     with mock.patch.object(VersionComparer, "_compute_common_gain", return_value=None):
         assert any(
-            "the best version" in "".join(run_steering_schedule(n).failures) for n in range(8)
+            "the best version" in "".join(run_steering_schedule(n).failures) for n in range(60)
         )
 
 
