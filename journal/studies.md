@@ -1,52 +1,48 @@
 # Several studies on one enrollment
 
-**Not in the product.** [alternatives/studies.patch](alternatives/studies.patch) has the servers, the operator's commands, tests and a
-manual page. The hospital's side is missing, and without it nothing enforces one policy and one privacy budget.
-
 ## Problem
 
-A second model needs new servers, a new authority and a new enrollment at each hospital. Its privacy budget is separate, although the patients are the same.
+A second model needed new servers, a new authority and a new enrollment at each hospital. Its privacy budget was separate, although the patients are the same.
+A pilot among five of 400 enrolled hospitals took 395 commands.
 
 ## Design
 
 Each study is a whole federation with its own replica and worker processes, under `studies/NAME.ID/` in etcd and in each data
 directory. The existing federation is the default study. It stores the enrollment and the catalog, and its nodes run the other
-studies' processes as children. The options below were compared by reasoning; only the chosen ones were built.
+studies' processes as children. The options below were compared by reasoning, except where they name a test.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Isolation | Processes | One process for all: one study's crash or long step stops the others. |
-| Addresses | Each port plus the study's offset; the gateway already routes by port | Passing sockets by SNI needs no firewall change, but changes every connection of the default study. |
-| Reuse of an offset | Never, also not by a restore | The first plan freed it at archiving. All studies present the same certificates, so a process that missed the change would reach another study. |
-| Membership | It stays in the default study's keys. Other replicas poll them, and their leader copies the revocations. | A separate prefix needs a migration, which 0.3.1 could not read. |
+| A site's files | A further study's are in `studies/NAME.study/`. That path alone identifies the root and the study, so the code still passes one path, and only the owners of shared files look for the root. | A new argument in the 52 modules that take the directory. Finding the root by its `connection.json`: after that file's loss, a study would get the default policy. |
+| Invitations | An allow list in every study: its registry. The leader, each replica's chunk reads and every route of a worker check it, through the list that a restore already needed. | A deny list in the default study: a field that a later change dropped silently let another study's site fetch the default model, in a test. Secret digests: two studies from one model share them. |
+| When that list applies | From the first further study, or the first restore | Always: each new leader would send 10,000 IDs to every worker of a federation that has no use for them. |
+| Addresses | Servers use each port plus the study's offset. Sites and operators use the default study's port, whose process passes the socket and the ClientHello on. | Offsets for sites too: a new firewall rule at every hospital without a gateway. Racing both ports: two paths to test, and a server name that depends on the winner. A proxy in the default process: it would copy every byte. |
+| Reuse of an offset | Never, also not by a restore | All studies present the same certificates, so a process that missed the change would reach another study. |
+| A site's lookup of the offset | At each start, and again while no replica of the study answers | A copy on disk: after a restore of the default study, it could name another study's ports. |
+| Membership | It stays in the default study's keys. Other replicas poll them, and their leader copies the revocations and the named operators. A further study has no route that changes the enrollment. | A separate prefix needs a migration. |
 | Revocation | Each commit also compares the key `revocation-count` | Polling alone counted a revoked site in the simulation, if the commit was already on its way to etcd. Waiting for every study would let one failed study block a revocation. |
-| Invitations | An allow list in each study, and a deny list in the default one. Followers and workers check it for chunk reads. | Secret digests alone: two studies from one model share digests. |
 | Creation and restore | The operator builds one data directory and uploads it; the usual first vote copies it. | Two separate paths. |
-| A finished study | Its processes stop after 60 s without a request, and `OPEN_STUDY` starts them. | Stopping at the final commit: sites could not fetch or evaluate that version. |
-| Masking | One mask service for each study; shared mask nodes are refused. | A service orders seals by round, so it cannot serve two histories. |
+| A finished study | It runs until `study archive`. | Stopping it when idle, which an earlier version did: a stopped study repairs no replaced disk. |
+| Masking | Refused at creation | One mask service for each study needs a key for each study in the policy, and was never run with real mask nodes. A service orders seals by round, so it cannot serve two histories. |
 
-## What was tested
+## What sharing broke at a site
 
-One run each, on a loaded machine:
+- The ledger permits only its 32 latest updates. A fast study would have displaced a slow one's pending update, so the limit is for each study.
+- Two studies from one model can produce the same update ID and base, so the ledger's keys and the searches of the egress log name the study.
+- Two data checks that start together both read the old history, so their reports could differ by one patient. The history is now written under a lock, and a report whose history has changed is prepared again.
+- The charges in saved training, from which a lost ledger is rebuilt, are in every study's directory.
 
-- `tests/cluster/test_studies.py`: 8 of 8 in 40 s, with three replicas and two workers. They cover a study's crash and rollback, a
-  revocation, uninvited sites at every node, one token for two studies, `--from`, archiving, a restore, and a finished study's stop.
-  `Client(study=)` does not exist, so a stand-in copied the site's credential to a second directory with the study's ports.
-  That tests the servers, and says nothing about a shared directory, policy or budget.
-- `tests/deterministic/test_further_study.py`: 6 of 6, of which three are random schedules with the history checker. The test writes the default
-  study's keys itself. The checker knows no revocation, so the revocation cases omit P7, and the masked one also P4.
-  A wrong guess: a sealed round keeps a revoked site's update in its ledger, and holds its blocks.
+## Tests
+
+`tests/studies` has the life cycle and the isolation, on real processes. In `tests/deterministic/test_further_study.py`, the test writes the default
+study's keys itself. The checker knows no revocation, so the revocation cases omit P7, and the masked one also P4.
+A wrong guess: a sealed round keeps a revoked site's update in its ledger, and holds its blocks.
 
 ## Open points
 
-1. The hospital's side: `study=` in `Client`, both loops and the site's commands; `allowed_studies`; a subdirectory for each study's
-   outbox, cache, attestation, pinned profile and mask key; one egress log and budget.
-2. The patch's `Session(study=)` is provisional. Renewals, announcements and `MERGE_CHARGES` must go to the default study's leader.
-   It must also follow `connection.json`, open during an outage, validate the name, and end its calls once the study is archived.
-3. `OPEN_STUDY` and `LIST_STUDIES` do not filter by a named operator's studies, and `operator add` has no `--study`.
-4. `protocol/` exceeds the limit of 30 modules; merge `study.py` into `studies.py`.
-5. Never run: the existing test suite with the patch, the two-study fault run, the eight-study target of 1.25x, `cluster up` and several worker
-   processes, the gateway, regions, an external etcd, a rotation, a masked study with real mask nodes, and 0.3.1 sites or servers.
-6. A further study's replica does not ask the etcd supervisor to confirm its member's history, so only witnesses expose an old disk.
-   A stopped study copies nothing to a replaced disk. A restore leaves the old keys and directories. The default study's
-   snapshot reads every study's keys under its lock. An invitation cannot be withdrawn from one study alone.
+- An invitation cannot be withdrawn from one study alone.
+- A further study's replica does not ask the etcd supervisor to confirm its member's history, so only witnesses expose an old disk.
+- A restore leaves the old keys and directories. The default study's snapshot reads every study's keys under its lock.
+- A new connection to a study waits for one turn of the default study's process, and fails while that process is down.
+- No budget limits a study's versions on a replica's disk, so a full disk affects all studies.

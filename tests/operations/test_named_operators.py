@@ -31,6 +31,7 @@ from tests.support import wait_until
 OWN_KEY_PATHS = {"/v1/renew", "/v1/adoption"}
 VIEWER_PATHS = OWN_KEY_PATHS | {
     *("/v1/operator/timing", "/v1/operator/traffic"),
+    *("/v1/study/open", "/v1/operator/studies/list"),
     *("/health", "/metrics", "/v1/usage", "/v1/replica/status", "/v1/relay", "/v1/leader"),
     *("/v1/announcement", "/v1/check/time", "/v1/profile", "/v1/regions", "/v1/round"),
     "/v1/version/names",

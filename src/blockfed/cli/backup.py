@@ -6,18 +6,27 @@ from typing import Annotated
 import typer
 
 from blockfed.cli.options import (
+    COMMIT_TIMEOUT_SECONDS,
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
     DataOption,
     DirectoryOption,
     JsonOption,
-    NodeArgument,
     TimeoutOption,
 )
 from blockfed.cli.output import print_result
+from blockfed.cli.studies.creation import PortOffsetOption, describe_ports
+from blockfed.cli.studies.option import StudyOption
+from blockfed.errors import ConfigurationError
+from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.operator.operator import Operator
-from blockfed.server.cluster.backup import DEFAULT_KEPT_BACKUP_COUNT, write_backup
+from blockfed.server.cluster.backup import (
+    DEFAULT_KEPT_BACKUP_COUNT,
+    read_backup_federation,
+    write_backup,
+)
 from blockfed.server.cluster.restore import restore_backup
+from blockfed.server.cluster.study_creation import restore_study
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
 from blockfed.storage.records import read_record
@@ -44,13 +53,15 @@ def create_backup(
 
 def restore_replica(
     backup_directory: Annotated[Path, typer.Argument(help="Written by `blockfed backup`.")],
-    node_directory: NodeArgument,
     highest_version: Annotated[
         int,
         typer.Option(
             min=0, help="At least the last version that was ever committed. Too high is harmless."
         ),
     ],
+    node_directory: Annotated[
+        Path | None, typer.Argument(help="A replica's directory. Omit it with --study.")
+    ] = None,
     survivor: Annotated[
         Path | None, typer.Option(help="An old replica's data directory, with newer versions.")
     ] = None,
@@ -59,8 +70,41 @@ def restore_replica(
         typer.Option(metavar="SITE", help="A further site to revoke. Repeatable."),
     ] = None,
     data_directory: DataOption = None,
+    study: StudyOption = None,
+    port_offset: PortOffsetOption = 0,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,
 ) -> None:
-    """Put a backup on one replica of a stopped cluster whose data directories are all empty."""
+    """Put a backup on one replica of a stopped cluster whose data directories are all empty.
+
+    With --study, restore an archived or lost study while the others run.
+    """
+    if study and study != DEFAULT_STUDY_NAME:
+        if node_directory or data_directory:
+            raise ConfigurationError(
+                "--study uses the running nodes; omit NODE_DIRECTORY and --data"
+            )
+        with Operator(directory) as operator:
+            restored_number, new_number = restore_study(
+                operator,
+                study,
+                backup_directory,
+                highest_version,
+                port_offset=port_offset,
+                survivor_directory=survivor,
+                revoked_sites=revoke or (),
+                timeout=timeout,
+            )
+            print(
+                f"Version {new_number} has the content of version {restored_number}. Repeat the "
+                f"lost invitations and settings, and run `blockfed round resume --study {study}`."
+            )
+            print(describe_ports(operator.get_study(study, timeout)))
+        return
+    if (federation := read_backup_federation(backup_directory)) and federation.study_name:
+        raise ConfigurationError(f"{backup_directory} needs --study {federation.study_name}")
+    if node_directory is None:
+        raise ConfigurationError("give NODE_DIRECTORY, the directory of one replica")
     read_record(node_directory / nodes.REPLICA_FILE_NAME, nodes.ReplicaConfig)
     restored_number, new_number = restore_backup(
         backup_directory,

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import typer
 
+from blockfed.cli.studies.option import add_study_option
 from blockfed.errors import MissingExtraError
 from blockfed.storage.files import refuse_url
 
@@ -75,8 +76,12 @@ COMMANDS = {
     "round pause": "rounds:pause_rounds",
     "round resume": "rounds:resume_rounds",
     "round set-capacity": "rounds:set_weight_capacity",
-    "study finish": "study:finish_study",
-    "study resume": "study:resume_study",
+    "study create": "studies.creation:create_study",
+    "study list": "studies.catalog:list_studies",
+    "study compare": "studies.catalog:compare_studies",
+    "study finish": "studies.finish:finish_study",
+    "study resume": "studies.finish:resume_study",
+    "study archive": "studies.catalog:archive_study",
     "config show": "settings:show_config",
     "config set": "settings:set_config",
     "model extend": "model:extend_model",
@@ -114,7 +119,7 @@ GROUP_DESCRIPTIONS = {
     "cluster": "Run the nodes, or a trial of a training script.",
     "masks": "Run the mask service of secure aggregation, as a second organization.",
     "round": "Control the open round, or show a round's timing.",
-    "study": "Finish or resume the training.",
+    "study": "Create, compare, finish or archive studies.",
     "config": "Show and change the settings of a running cluster.",
     "model": "Change the model of a running federation.",
     "version": "Inspect, export and restore versions.",
@@ -136,7 +141,9 @@ def add_commands(app: typer.Typer, arguments: Sequence[str]) -> None:
         else:
             function = _refuse_urls(function)
             summary = (function.__doc__ or "").partition("\n\n")[0]  # the default is truncated
-            groups[group_name].command(name, short_help=summary)(function)
+            groups[group_name].command(name, short_help=summary)(
+                add_study_option(command, function)
+            )
 
 
 def _add_group(groups: dict[str, typer.Typer], group_name: str) -> None:

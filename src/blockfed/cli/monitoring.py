@@ -16,12 +16,13 @@ from blockfed.cli.options import (
     DirectoryOption,
     TimeoutOption,
 )
-from blockfed.client.connection import open_network
+from blockfed.client.connection import Connection, open_network
 from blockfed.client.directory_watcher import watch_directory
 from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
 from blockfed.operator.operator import Operator
-from blockfed.protocol.rpc import Role
+from blockfed.protocol.rpc import Address, Role
+from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.server.cluster.shutdown import wait_for_shutdown
 from blockfed.server.dashboard.forwarder import Forwarder
@@ -44,17 +45,24 @@ def show_dashboard(
 ) -> None:
     """Show the dashboard to a browser on this machine, until interrupted."""
 
+    def shift_replicas(connection: Connection) -> tuple[Address, ...]:
+        return study.location.shift_addresses(connection.replicas) if study else connection.replicas
+
     async def serve_dashboard() -> None:
-        network, connection = open_network(directory)
-        forwarder = Forwarder(network, connection.replicas)
+        network, connection = open_network(operator.directory)
+        forwarder = Forwarder(network, shift_replicas(connection))
         async with network, forwarder.serve_dashboard(port) as url:
             print(f"Open this link, which works once: {url}", flush=True)
             await run_until_first(
                 wait_for_shutdown(),
-                watch_directory(network.credentials, lambda c: forwarder.move_replicas(c.replicas)),
+                watch_directory(
+                    network.credentials, lambda c: forwarder.move_replicas(shift_replicas(c))
+                ),
             )
 
-    with Operator(directory):  # renews the certificate, and stores announced addresses
+    with Operator(directory) as operator:  # renews the certificate, and stores announced addresses
+        name, timeout = operator.study_name, DEFAULT_TIMEOUT_SECONDS
+        study = operator.get_study(name, timeout) if operator.is_further_study else None
         asyncio.run(serve_dashboard())
 
 
@@ -68,12 +76,22 @@ def configure_prometheus(
     authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
     with Operator(directory) as operator:
         status = operator.get_status(timeout)
-        addresses = {
-            Role.REPLICA: operator.connection.replicas,
-            Role.WORKER: tuple(worker.address for worker in status.workers),
-        }
-    write_prometheus_files(output_directory, authority, status.federation, addresses)
+        addresses = _list_nodes(operator, timeout)
+        has_catalog = supports_feature(status.feature_level, Feature.STUDIES)
+        studies = operator.list_studies(timeout).studies if has_catalog else ()
+    further_addresses = {}
+    for name in (study.name for study in studies if not study.is_archived):
+        with Operator(directory, study=name) as operator:
+            further_addresses[name] = _list_nodes(operator, timeout)
+    write_prometheus_files(
+        output_directory, authority, status.federation, addresses, further_addresses
+    )
     print(f"Run `prometheus --config.file={output_directory / CONFIG_FILE_NAME}`.")
+
+
+def _list_nodes(operator: Operator, timeout: float | None) -> dict[Role, tuple[Address, ...]]:
+    workers = tuple(worker.address for worker in operator.get_status(timeout).workers)
+    return {Role.REPLICA: operator.list_replicas(timeout), Role.WORKER: workers}
 
 
 def export_tensorboard(

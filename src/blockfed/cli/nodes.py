@@ -18,8 +18,12 @@ from blockfed.cli.options import (
 )
 from blockfed.errors import ConfigurationError
 from blockfed.server.cluster.process import NodeProcess, supervise_processes
-from blockfed.server.cluster.replica_node import run_replica
-from blockfed.server.cluster.worker_node import choose_process_count, run_workers
+from blockfed.server.cluster.replica_node import run_replica, run_study_replica
+from blockfed.server.cluster.worker_node import (
+    choose_process_count,
+    run_study_worker,
+    run_workers,
+)
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.nodes import get_listen_host
 from blockfed.server.monitoring.logs import configure_logging
@@ -45,6 +49,9 @@ RegionOption = Annotated[
         help="This machine's region. Each region aggregates its nearest sites' updates.",
     ),
 ]
+# A node passes these two to its own child processes.
+StudyDirectoryOption = Annotated[Path | None, typer.Option(hidden=True)]
+RunsStudiesOption = Annotated[bool, typer.Option("--studies/--no-studies", hidden=True)]
 
 
 def start_cluster(
@@ -102,12 +109,19 @@ def _list_worker_commands(directory: Path, count: int, regions: Sequence[str]) -
 
 
 def start_replica(
-    node_directory: NodeArgument, data_directory: DataOption = None, region: RegionOption = None
+    node_directory: NodeArgument,
+    data_directory: DataOption = None,
+    region: RegionOption = None,
+    study_directory: StudyDirectoryOption = None,
 ) -> None:
     """Run one replica, with its etcd member."""
     use_single_arena()
-    configure_logging(node_directory.name)
-    run_replica(node_directory, data_directory, region)
+    if study_directory and data_directory:
+        configure_logging(f"{node_directory.name}/{study_directory.stem}")
+        run_study_replica(node_directory, data_directory, study_directory, region)
+    else:
+        configure_logging(node_directory.name)
+        run_replica(node_directory, data_directory, region)
 
 
 def start_worker(
@@ -130,6 +144,8 @@ def start_worker(
             help="Each process's relative speed, until it is measured. Default: 1.",
         ),
     ] = None,
+    study_directory: StudyDirectoryOption = None,
+    runs_studies: RunsStudiesOption = True,
 ) -> None:
     """Run this machine's workers. SIGTERM hands their chunks to the others before they exit."""
     config = read_record(node_directory / nodes.WORKER_FILE_NAME, nodes.WorkerConfig)
@@ -148,5 +164,9 @@ def start_worker(
         "weight": weight,
     }
     config = config.replace(**{key: value for key, value in overrides.items() if value is not None})
-    configure_logging(f"{address.node}:{address.port}")
-    run_workers(node_directory, config, data_directory)
+    if study_directory:
+        configure_logging(f"{address.node}:{address.port}/{study_directory.stem}")
+        run_study_worker(node_directory, config, study_directory)
+    else:
+        configure_logging(f"{address.node}:{address.port}")
+        run_workers(node_directory, config, data_directory, runs_studies)

@@ -29,7 +29,14 @@ from blockfed.operator.code import fetch_site_code
 from blockfed.operator.invitation import check_valid_days, invite_sites, is_invitation_expired
 from blockfed.operator.operator import Operator
 from blockfed.operator.revocation import list_revoked_names, remove_revoked_name
-from blockfed.operator.roster import RosterEntry, build_entry, parse_modalities, read_roster
+from blockfed.operator.roster import (
+    RosterEntry,
+    build_entry,
+    convert_record,
+    parse_modalities,
+    read_roster,
+)
+from blockfed.operator.study_sites import invite_to_study
 from blockfed.protocol.code.records import SiteCode
 from blockfed.protocol.membership import Registry, SiteRecord, SiteState
 from blockfed.storage.files import create_directory, write_file_durably
@@ -77,13 +84,14 @@ def create_invitations(
             names_without_modality = {site.name for site in registry.sites if not site.modalities}
             entries = read_roster(roster, registry.modalities, names, names_without_modality)
             entries = _select_new_entries(entries, registry)
-            entries = _remove_revoked_entries(entries, list_revoked_names(directory))
+            entries = _remove_revoked_entries(entries, _list_revoked_names(operator, timeout))
         else:
             entry = _build_single_entry(str(name), modalities, weight_multiplier, registry)
             entries = [entry.replace(is_read_only=bool(is_read_only))]
         # A roster does not invite a site twice, so its token must be writable.
         tempfile.TemporaryFile(dir=create_directory(output_directory)).close()
-        for site, token in invite_sites(operator, entries, timedelta(valid_days), timeout):
+        invite = invite_to_study if operator.is_further_study else invite_sites
+        for site, token in invite(operator, entries, timedelta(valid_days), timeout):
             path = output_directory / f"{site}.token"
             try:
                 write_file_durably(path, f"{token}\n".encode())
@@ -98,10 +106,13 @@ def create_invitations(
                     "a roster skips them; run `blockfed site invite NAME` for each"
                 ) from None
             paths[site] = path
-            remove_revoked_name(directory, site)
+            remove_revoked_name(operator.directory, site)
     if as_json:
         print_json(paths)
-    elif paths:
+        return
+    if names := [entry.name for entry in entries if entry.name not in paths]:
+        print(f"Invited {format_names(names)}, whose existing credential or token is valid here.")
+    if paths:
         print("\n".join(f"Wrote {path}" for path in paths.values()))
         print(f"A token is a secret until it is used, and expires in {valid_days:g} days.")
 
@@ -119,6 +130,7 @@ def list_sites(
     if as_json:
         print_json([s.model_dump() | _describe_code(site_code.get(s.name)) for s in sites])
     elif as_csv:
+        sites = tuple(site for site in sites if not site.is_enrollment_only)
         rows = [(format_csv_cell(name), *rest) for name, *rest in map(_format_row, sites)]
         csv.writer(sys.stdout).writerows([COLUMNS, *rows])
     elif site_code:
@@ -193,10 +205,11 @@ def _select_new_entries(entries: Sequence[RosterEntry], registry: Registry) -> l
     """A roster never changes a site, invalidates a token, or readmits a revoked site."""
     sites, new_entries = {site.name: site for site in registry.sites}, []
     for entry in entries:
-        if (site := sites.get(entry.name)) is None:
+        site = sites.get(entry.name)
+        if site is None or (site.is_enrollment_only and site.state is not SiteState.REVOKED):
             new_entries.append(entry)
             continue
-        stored_entry = RosterEntry(**site.model_dump(include=set(RosterEntry.model_fields)))
+        stored_entry = convert_record(site)
         is_equal = entry == stored_entry.replace(modalities=tuple(sorted(set(site.modalities))))
         note = "" if is_equal else "; its row differs, so apply it with `blockfed site update`"
         if not is_invitation_expired(site):
@@ -206,6 +219,14 @@ def _select_new_entries(entries: Sequence[RosterEntry], registry: Registry) -> l
         if note:
             print(f"The new token of {site.name} keeps its settings{note}.", file=sys.stderr)
     return new_entries
+
+
+def _list_revoked_names(operator: Operator, timeout: float | None) -> set[str]:
+    """A further study's registry lacks the sites that were revoked before their invitation."""
+    with operator.open_default_study() as session:
+        sites = session.get_registry(timeout).sites if operator.is_further_study else ()
+    names = {site.name for site in sites if site.state is SiteState.REVOKED}
+    return names | list_revoked_names(operator.directory)
 
 
 def _remove_revoked_entries(entries: Sequence[RosterEntry], names: set[str]) -> list[RosterEntry]:
@@ -223,5 +244,7 @@ def _format_row(site: SiteRecord) -> tuple[str, ...]:
     if site.state is SiteState.INVITED:
         expiry_time = datetime.fromtimestamp(site.invitation_expires_at, UTC)
         state = "expired" if is_invitation_expired(site) else f"invited until {expiry_time:%F}"
+    if site.is_enrollment_only and site.state is not SiteState.REVOKED:
+        state += " (other studies only)"
     multiplier, read_only = f"{site.weight_multiplier:.15g}", "yes" if site.is_read_only else "no"
     return site.name, state, " ".join(site.modalities), multiplier, read_only

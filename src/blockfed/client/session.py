@@ -17,10 +17,9 @@ from blockfed.client.connection import Connection, open_network
 from blockfed.client.directory_watcher import watch_directory
 from blockfed.client.progress import CallbackExitError
 from blockfed.client.site_directory import SiteDirectory
-from blockfed.client.study_leader import locate_replicas, select_study_leader
+from blockfed.client.study_leader import select_study_leader
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import BlockfedError
-from blockfed.protocol.rpc import Address
 from blockfed.security.renewal import Renewer, request_certificate
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.thread_pool import ThreadPool
@@ -80,10 +79,6 @@ class Session:
     def refresh_directory(self, timeout: float | None = None) -> None:
         """Adopt a new certificate authority and new replica addresses, as each fetch also does."""
         self.run_coroutine(self._follower.adopt_announcement(), timeout)
-
-    def list_replicas(self, timeout: float | None = None) -> tuple[Address, ...]:
-        """Return the addresses of the study's replicas. `connection` has the default study's."""
-        return self.run_coroutine(locate_replicas(self._leader), timeout)
 
     def run_coroutine(
         self, coroutine: Coroutine[Any, Any, Result], timeout: float | None

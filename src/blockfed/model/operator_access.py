@@ -53,7 +53,7 @@ FEDERATION_PATHS = frozenset(
     {
         *("/v1/operator/sites/revoke", "/v1/operator/sites/revoke-batch"),
         *("/v1/operator/studies/add", "/v1/operator/studies/state", "/v1/operator/studies/file"),
-        *("/v1/operator/snapshot", "/v1/study/federation"),
+        *("/v1/operator/snapshot", "/v1/study/federation", "/v1/operator/studies/invite"),
     }
 )
 

@@ -112,7 +112,9 @@ def walk_chain(
 def verify_history(operator: OperatorSession, timeout: float | None = None) -> Verification:
     """Have every replica reread all records and all retained chunks. Raises for a broken chain."""
     status = operator.get_status(timeout)
-    checks = [_StorageCheck(operator, address, timeout) for address in operator.connection.replicas]
+    checks = [
+        _StorageCheck(operator, address, timeout) for address in operator.list_replicas(timeout)
+    ]
     for check in checks:
         check.wait_until_stored(status.latest.number)
     versions, retained_digests = [], {}

@@ -8,7 +8,6 @@ from blockfed.bundles.bundle import Bundle
 from blockfed.bundles.signatures import ApprovalScope, SignatureFile
 from blockfed.client.code_bundles import fetch_bundle, read_federation_id
 from blockfed.errors import ConfigurationError
-from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import Digest
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.activity import GET_SITE_ACTIVITY
@@ -31,7 +30,7 @@ class RolloutGroup:
 class CodeOperations(OperatorSession):
     def get_approval_scope(self) -> ApprovalScope:
         """Return the federation and the study that a signature must cover."""
-        return ApprovalScope(read_federation_id(self.directory), DEFAULT_STUDY_NAME)
+        return ApprovalScope(read_federation_id(self.directory), self.study_name)
 
     def publish_code(
         self, bundle: Bundle, signatures: Sequence[SignatureFile] = (), timeout: float | None = None

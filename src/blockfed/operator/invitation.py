@@ -11,7 +11,7 @@ from blockfed.operator.registration import register_sites
 from blockfed.operator.roster import RosterEntry
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.announcements import ReplicaAddresses
-from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.protocol.membership import UPDATE_SITE, SiteChange, SiteRecord, SiteState
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.security.authority import (
     encode_private_key,
@@ -31,6 +31,23 @@ def invite_sites(
     validity: timedelta,
     timeout: float | None = None,
 ) -> Iterator[tuple[str, str]]:
+    """Invite sites to the default study. One with a credential for another study gets no token."""
+    sites = operator.get_registry(timeout).sites
+    names = {site.name for site in sites if site.is_enrollment_only and is_admitted(site)}
+    new_entries = [entry for entry in entries if entry.name not in names]
+    yield from issue_tokens(operator, new_entries, validity, timeout)
+    for entry in (entry for entry in entries if entry.name in names):
+        change = SiteChange(**entry.model_dump(), is_enrollment_only=False)
+        operator.call(UPDATE_SITE, change, timeout)
+
+
+def issue_tokens(
+    operator: OperatorSession,
+    entries: Sequence[RosterEntry],
+    validity: timedelta,
+    timeout: float | None,
+    is_enrollment_only: bool = False,
+) -> Iterator[tuple[str, str]]:
     """Yield each site's name and token once it is registered. Its earlier token becomes invalid."""
     authority = operator.load_authority()
     connection = read_site_connection(operator.directory)
@@ -40,6 +57,7 @@ def invite_sites(
             **entry.model_dump(),
             credential_id=generate_credential_id(),
             state=SiteState.INVITED,
+            is_enrollment_only=is_enrollment_only,
             authority_generation=authority.generation,
             replicas_digest=digest,
             invitation_expires_at=time.time() + validity.total_seconds(),
@@ -60,3 +78,7 @@ def invite_sites(
 
 def is_invitation_expired(site: SiteRecord) -> bool:
     return site.state is SiteState.INVITED and site.invitation_expires_at < time.time()
+
+
+def is_admitted(site: SiteRecord) -> bool:
+    return site.state is not SiteState.REVOKED and not is_invitation_expired(site)

@@ -7,6 +7,7 @@ from pydantic import ValidationError
 
 from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.revocations import read_revoked_ids, record_revocations
+from blockfed.client.site_directory import validate_study_name
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import describe_validation_error
 from blockfed.operator.revocation import record_revoked_sites
@@ -44,7 +45,10 @@ def add_operator(
             {
                 "name": name,
                 "credential_id": generate_credential_id(),
-                "access": {"role": role, "study_names": study_names},
+                "access": {
+                    "role": role,
+                    "study_names": list(map(validate_study_name, study_names)),
+                },
                 "authority_generation": authority.generation,
             },
             strict=False,

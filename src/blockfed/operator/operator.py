@@ -31,11 +31,13 @@ from blockfed.operator.adapters import ADAPTER_FILE_NAME, read_adapter_index, wr
 from blockfed.operator.code import CodeOperations
 from blockfed.operator.evaluations import EvaluationTable
 from blockfed.operator.extension import extend_model
+from blockfed.operator.invitation import is_admitted
 from blockfed.operator.model_card import ModelCard, build_model_card
 from blockfed.operator.named_operators import add_operator, list_operators, revoke_operator
 from blockfed.operator.registration import register_sites
-from blockfed.operator.roster import RosterEntry, build_entry
+from blockfed.operator.roster import RosterEntry, build_entry, convert_record
 from blockfed.operator.statistics import DataCheck, build_data_check
+from blockfed.operator.study_sites import add_enrolled_sites
 from blockfed.protocol import membership, monitoring, operators
 from blockfed.protocol.activity import GET_AGREEMENT, SiteAgreement
 from blockfed.protocol.control import (
@@ -69,6 +71,7 @@ from blockfed.protocol.operators import (
 )
 from blockfed.protocol.rpc import Call, Empty, Peer, Request, Role
 from blockfed.protocol.statistics import GET_STATISTICS
+from blockfed.protocol.studies.catalog import SET_STUDY_STATE, StudyChange
 from blockfed.protocol.study import SET_FINISHED, FinishRequest
 from blockfed.protocol.versioning import Feature, require_feature
 from blockfed.security.authority import (
@@ -91,7 +94,8 @@ class Operator(CodeOperations):
 
     def check_health(self) -> dict[str, list[str]]:
         """Return each replica's faults, by name. It needs no quorum."""
-        return {a.node: recovery.list_replica_faults(self, a) for a in self.connection.replicas}
+        replicas = self.list_replicas(recovery.HEALTH_TIMEOUT_SECONDS)
+        return {a.node: recovery.list_replica_faults(self, a) for a in replicas}
 
     def accept_loss(self, highest_number: int, timeout: float | None = None) -> int:
         """Like `blockfed version accept-loss`. Returns the number of the latest version."""
@@ -116,7 +120,7 @@ class Operator(CodeOperations):
 
         async def report_own_renewals() -> None:
             async with self._renewer.lock:
-                await report_renewals(self._leader, [self.directory])
+                await report_renewals(self._enrollment_leader, [self.directory])
 
         self.run_coroutine(report_own_renewals(), timeout)
         return audit.list_actions(self, timeout)
@@ -292,6 +296,12 @@ class Operator(CodeOperations):
         """Undo the finish, and return the number of the version from which sites can train."""
         return self.run_coroutine(self._set_finished(False), timeout)
 
+    def archive_study(self, name: str, *, undo: bool = False, timeout: float | None = None) -> None:
+        """Stop the processes of a further study, and refuse its sites. Its data stays."""
+        study_id = self.get_study(name, timeout).study_id
+        change = StudyChange(name=name, study_id=study_id, is_archived=not undo)
+        self.run_coroutine(self._enrollment_leader.call(SET_STUDY_STATE, change), timeout)
+
     def set_weight_capacity(self, weight_capacity: float, timeout: float | None = None) -> None:
         """Change the scale of masked updates. It needs a pause, and no pending update."""
         change = CapacityChange.model_construct(weight_capacity=weight_capacity)
@@ -421,7 +431,8 @@ class Operator(CodeOperations):
         self, names: Iterable[str], timeout: float | None = None
     ) -> membership.RevocationResult:
         """Like `revoke_site` for each of `names`. If one is unknown, no site is revoked."""
-        return revocation.revoke_sites(self, names, timeout)
+        with self.open_default_study() as session:
+            return revocation.revoke_sites(session, names, timeout)
 
     def revoke_credentials(
         self, node_name: str, credential_ids: Sequence[str], timeout: float | None = None
@@ -429,7 +440,8 @@ class Operator(CodeOperations):
         """Refuse the certificates of a node or a monitor that have one of `credential_ids`."""
         for credential_id in credential_ids:
             request = membership.Revocation(name=node_name, credential_id=credential_id)
-            self.call(membership.REVOKE_CREDENTIAL, request, timeout)
+            with self.open_default_study() as session:
+                session.call(membership.REVOKE_CREDENTIAL, request, timeout)
         record_revocations(self.directory, credential_ids)
 
     def add_operator(
@@ -438,10 +450,14 @@ class Operator(CodeOperations):
         output_directory: str | Path,
         *,
         role: str = "viewer",
+        studies: Sequence[str] = (),
         timeout: float | None = None,
     ) -> operators.OperatorRecord:
-        """Write a directory for one person, whose `role` is "viewer" or "operator"."""
-        return add_operator(self, name, Path(output_directory), role, (), timeout)
+        """Write a directory for one person, whose `role` is "viewer" or "operator".
+
+        With `studies`, the certificate is valid only in the studies of those names.
+        """
+        return add_operator(self, name, Path(output_directory), role, studies, timeout)
 
     def list_operators(self, timeout: float | None = None) -> list[operators.OperatorRecord]:
         """Return the named operators and viewers that are not revoked."""
@@ -449,7 +465,8 @@ class Operator(CodeOperations):
 
     def revoke_operator(self, name: str, timeout: float | None = None) -> None:
         """Refuse every certificate of the operator or viewer `name`."""
-        revoke_operator(self, name, timeout)
+        with self.open_default_study() as session:
+            revoke_operator(session, name, timeout)
 
     def rotate_authority(self, timeout: float | None = None) -> int:
         """Sign with a new key from now on, and return its generation. The old one stays trusted."""
@@ -478,8 +495,10 @@ class Operator(CodeOperations):
         """Enroll `sites`, given as modalities by name, and write their directories, keys included.
 
         This is for sites that the operator runs, as in tests. A hospital makes its own key.
+        In a further study, an enrolled site keeps its directory, and a new one joins only there.
         """
-        authority = self.load_authority()
+        with self.open_default_study() as session:
+            authority = session.load_authority()
         try:
             records = [
                 SiteRecord(
@@ -493,11 +512,22 @@ class Operator(CodeOperations):
             ]
         except ValidationError as error:
             raise ConfigurationError(f"invalid site: {describe_validation_error(error)}") from None
-        for batch in register_sites(self, records, timeout):
-            for site in batch:
-                peer = Peer(Role.SITE, site.name, site.credential_id)
-                authority.issue_credentials(peer, output_directory / site.name)
-                write_record(output_directory / site.name / CONNECTION_FILE_NAME, self.connection)
+        with self.open_default_study() as session:
+            new_records = records
+            if self.is_further_study:
+                names = {x.name for x in session.get_registry(timeout).sites if is_admitted(x)}
+                new_records = [
+                    site.replace(modalities=(), is_enrollment_only=True)
+                    for site in records
+                    if site.name not in names
+                ]
+            for batch in register_sites(session, new_records, timeout):
+                for site in batch:
+                    peer = Peer(Role.SITE, site.name, site.credential_id)
+                    authority.issue_credentials(peer, directory := output_directory / site.name)
+                    write_record(directory / CONNECTION_FILE_NAME, self.connection)
+        if self.is_further_study:
+            add_enrolled_sites(self, list(map(convert_record, records)), timeout)
         return {name: output_directory / name for name in sites}
 
     async def _write_credential(self) -> None:
@@ -513,7 +543,7 @@ class Operator(CodeOperations):
             store_renewal(directory)
             with suppress(TimeoutError):  # `list_actions` repeats the report
                 async with asyncio.timeout(REPORT_TIMEOUT_SECONDS):
-                    await report_renewals(self._leader, [directory])
+                    await report_renewals(self._enrollment_leader, [directory])
 
     async def _set_finished(self, is_finished: bool) -> int:
         await self._repeat_revocations()

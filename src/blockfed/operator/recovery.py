@@ -50,7 +50,7 @@ def _fetch_status(operator: OperatorSession, address: Address) -> ReplicaStatus:
 
 def _check_voters(operator: OperatorSession) -> None:
     """Raise if the disks that are ahead of etcd, which cannot vote, leave no majority."""
-    replicas, statuses = operator.connection.replicas, []
+    replicas, statuses = operator.list_replicas(HEALTH_TIMEOUT_SECONDS), []
     for address in replicas:
         with contextlib.suppress(BlockfedError, TimeoutError):
             statuses.append(_fetch_status(operator, address))
@@ -66,7 +66,7 @@ def _check_voters(operator: OperatorSession) -> None:
 def _send_acceptance(operator: OperatorSession, request: LossAcceptance) -> int | None:
     """Send `request` to each replica. Returns the latest version's number once one serves it."""
     _check_voters(operator)
-    for address in operator.connection.replicas:
+    for address in operator.list_replicas(HEALTH_TIMEOUT_SECONDS):
         try:
             status = operator.call_replica(address, ACCEPT_LOSS, request, REPLICA_TIMEOUT_SECONDS)
         except TimeoutError:

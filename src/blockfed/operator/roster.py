@@ -9,7 +9,7 @@ from pydantic import ValidationError
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import MAX_SITE_COUNT
 from blockfed.model.record import Name, Record, describe_validation_error
-from blockfed.protocol.membership import SiteState, WeightMultiplier
+from blockfed.protocol.membership import SiteRecord, SiteState, WeightMultiplier
 from blockfed.storage.csv_tables import find_table, parse_number
 
 MAX_ROSTER_BYTES = 16 << 20
@@ -35,6 +35,10 @@ class RosterEntry(Record):
     modalities: tuple[str, ...] = ()
     weight_multiplier: WeightMultiplier = 1
     is_read_only: bool = False
+
+
+def convert_record(site: SiteRecord) -> RosterEntry:
+    return RosterEntry(**site.model_dump(include=set(RosterEntry.model_fields)))
 
 
 def read_roster(

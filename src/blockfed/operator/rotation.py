@@ -14,7 +14,7 @@ from blockfed.client.connection import (
 from blockfed.client.revocations import read_revoked_ids
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
-from blockfed.operator.invitation import is_invitation_expired
+from blockfed.operator.invitation import is_admitted
 from blockfed.operator.named_operators import list_operators
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.announcements import (
@@ -28,7 +28,7 @@ from blockfed.protocol.announcements import (
     ReplicaAddresses,
 )
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.membership import SiteRecord, SiteState
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Address, Empty, Role
 from blockfed.security.authority import (
     AUTHORITY_DIRECTORY_NAME,
@@ -192,7 +192,7 @@ def _wait_for_retirement(
 
 def _list_admitted_sites(operator: OperatorSession, timeout: float | None) -> list[SiteRecord]:
     sites = operator.get_registry(timeout).sites
-    return [s for s in sites if s.state is not SiteState.REVOKED and not is_invitation_expired(s)]
+    return list(filter(is_admitted, sites))
 
 
 def _list_outdated_workers(directory: Path, generation: int) -> set[str]:

@@ -5,6 +5,7 @@ import logging
 import math
 from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import Future
+from contextlib import AbstractContextManager, nullcontext
 
 from cryptography import x509
 
@@ -12,6 +13,7 @@ from blockfed.client.connection import CONNECTION_FILE_NAME, Connection
 from blockfed.client.fetch import fetch_profile
 from blockfed.client.reader import VersionReader
 from blockfed.client.revocations import REVOCATIONS_FILE_NAME, read_revocations
+from blockfed.client.study_leader import locate_replicas
 from blockfed.concurrency import get_monotonic_time
 from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import SiteResult, Summaries
@@ -27,7 +29,8 @@ from blockfed.protocol.operators import (
     ClusterStatus,
     VersionNumber,
 )
-from blockfed.protocol.rpc import Address, Call, Empty, Reply, Request
+from blockfed.protocol.rpc import Address, Call, Empty, Network, Reply, Request
+from blockfed.protocol.studies.catalog import LIST_STUDIES, Study, StudyList
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.storage.records import read_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
@@ -42,6 +45,32 @@ logger = logging.getLogger(__name__)
 
 class OperatorSession(VersionReader):
     _has_repeated_revocations = False
+
+    @property
+    def network(self) -> Network:
+        """For coroutines that `run_coroutine` runs."""
+        return self._network
+
+    @property
+    def is_further_study(self) -> bool:
+        return self._paths.further_study_name is not None
+
+    def open_default_study(self) -> AbstractContextManager["OperatorSession"]:
+        """Return a session with the study that stores the enrollment."""
+        return OperatorSession(self.directory) if self.is_further_study else nullcontext(self)
+
+    def list_replicas(self, timeout: float | None = None) -> tuple[Address, ...]:
+        """Return the addresses of the study's replicas. `connection` has the default study's."""
+        return self.run_coroutine(locate_replicas(self._leader), timeout)
+
+    def list_studies(self, timeout: float | None = None) -> StudyList:
+        """Return the catalog of further studies, and each study's latest version."""
+        return self.run_coroutine(self._enrollment_leader.call(LIST_STUDIES, Empty()), timeout)
+
+    def get_study(self, name: str, timeout: float | None = None) -> Study:
+        if study := next((s for s in self.list_studies(timeout).studies if s.name == name), None):
+            return study
+        raise ConfigurationError(f"there is no further study {name!r}; see `blockfed study list`")
 
     def call(
         self, endpoint: Call[Request, Reply], request: Request, timeout: float | None = None
@@ -84,7 +113,7 @@ class OperatorSession(VersionReader):
         self, digests: Sequence[Digest], store: StoreChunk, timeout: float | None = None
     ) -> None:
         """Pass each chunk, verified, to `store`. Retries for `timeout` seconds without progress."""
-        replicas = self.connection.replicas
+        replicas = self.list_replicas(timeout)
         downloader = ChunkDownloader(self._network, replicas, TRANSFER_TIMEOUT_SECONDS)
         remaining_digests = dict.fromkeys(digests)
 
@@ -152,6 +181,10 @@ class OperatorSession(VersionReader):
                 f"{self.directory} holds no signing key; this command needs the directory that "
                 "`blockfed init` wrote"
             )
+        if self.is_further_study:
+            raise ConfigurationError(
+                f"all studies share the authority; omit study={self.study_name!r}"
+            )
         return CertificateAuthority(self.directory / AUTHORITY_DIRECTORY_NAME)
 
     async def _repeat_revocations(self) -> None:
@@ -163,14 +196,16 @@ class OperatorSession(VersionReader):
         if revoked_ids := set(revocations.revoked_credentials):
             for site in await self._list_sites_for_revocations():
                 if site.credential_id in revoked_ids and site.state is not SiteState.REVOKED:
-                    await self._leader.call(membership.REVOKE_SITE, SiteName(name=site.name))
+                    await self._enrollment_leader.call(
+                        membership.REVOKE_SITE, SiteName(name=site.name)
+                    )
                     logger.warning("site %r is revoked again; the cluster had lost that", site.name)
         self._has_repeated_revocations = True
 
     async def _list_sites_for_revocations(self) -> Sequence[membership.SiteRecord]:
         """Return the registry's sites. Warn if the cluster refuses this named operator."""
         try:
-            return (await self._leader.call(membership.LIST_SITES, Empty())).sites
+            return (await self._enrollment_leader.call(membership.LIST_SITES, Empty())).sites
         except RequestError as error:
             if error.code is ErrorCode.FORBIDDEN and self._network.credentials.peer.access:
                 logger.warning(

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from enum import StrEnum
-from typing import Annotated, Self
+from typing import Annotated, Literal, Self
 
 from pydantic import Field, FiniteFloat, StringConstraints
 
@@ -34,6 +34,8 @@ class SiteRecord(Record):
     join_key_digest: Digest | None = None  # of the public key that used the token
     is_read_only: Annotated[bool, OMIT_IF_EMPTY] = False  # it may write no block
     is_quarantined: Annotated[bool, OMIT_IF_EMPTY] = False  # likewise
+    # In the default study's registry: the site takes part only in further studies.
+    is_enrollment_only: Annotated[bool, OMIT_IF_EMPTY] = False
     # What the site has adopted, as in `announcements.Adoption`.
     authority_generation: Annotated[int, OMIT_IF_EMPTY] = 0
     replicas_digest: Annotated[str, OMIT_IF_EMPTY] = ""
@@ -43,6 +45,10 @@ class SiteRecord(Record):
     @property
     def may_train(self) -> bool:
         return not (self.is_read_only or self.is_quarantined)
+
+    def admits_credential(self, credential_id: str) -> bool:
+        """Return whether this record puts the credential on its study's allow list."""
+        return self.credential_id == credential_id and not self.is_enrollment_only
 
     def record_removals(self, old_modalities: Iterable[str], latest_number: int) -> Self:
         """Return the record after a change from `old_modalities` at version `latest_number`."""
@@ -91,6 +97,7 @@ class SiteChange(SiteName):
     weight_multiplier: WeightMultiplier | None = None
     is_read_only: Annotated[bool | None, OMIT_IF_NONE] = None
     is_quarantined: Annotated[bool | None, OMIT_IF_NONE] = None
+    is_enrollment_only: Annotated[Literal[False] | None, OMIT_IF_NONE] = None
 
 
 class RevocationResult(Record):

@@ -15,7 +15,7 @@ from pydantic import Field, StringConstraints
 
 from blockfed.model.codec import Encoding
 from blockfed.model.operator_access import DEFAULT_STUDY_NAME, OperatorAccess
-from blockfed.model.record import OMIT_IF_NONE, Record
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Record
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.limits import (
     MAX_MESSAGE_VALUES,
@@ -79,6 +79,8 @@ class Address(Record):
     node: NodeName
     host: str
     port: Annotated[int, Field(ge=1, le=65535)]
+    # Of a further study. Sites and operators connect to `port` minus this; see `handover.py`.
+    port_offset: Annotated[int, Field(ge=0, lt=65535), OMIT_IF_EMPTY] = 0
 
     # A transfer compares and hashes addresses for each chunk, and pydantic's methods are slow.
     def __eq__(self, other: object) -> bool:

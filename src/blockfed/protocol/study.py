@@ -27,7 +27,8 @@ class StudyLocation(Record):
 
     def shift_addresses(self, addresses: Iterable[Address]) -> tuple[Address, ...]:
         """Return where the study listens on the nodes with the default study's `addresses`."""
-        return tuple(a.replace(port=a.port + self.port_offset) for a in addresses)
+        offset = self.port_offset
+        return tuple(a.replace(port=a.port + offset, port_offset=offset) for a in addresses)
 
 
 class FinishRequest(Record):

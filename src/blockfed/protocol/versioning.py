@@ -32,6 +32,7 @@ class Feature(Enum):
     STREAMED_RESULTS = (6, "the copy of steps during their finalization")
     TRAFFIC_REPORTS = (6, "the record of timing and traffic")
     HOME_WORKERS = (6, "a site's calls through its home worker")
+    STUDIES = (6, "a further study")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

@@ -207,8 +207,13 @@ class Client(SiteReader):
 
         They are frozen, or their example threshold is below this site's minimum.
         """
-        profile = self.run_coroutine(self._site.get_profile(), timeout)
-        return self._site.omission_log.list_omitted_blocks(profile).union(profile.frozen_blocks)
+
+        async def list_blocks() -> frozenset[str]:
+            profile = await self._site.get_profile()
+            names = await asyncio.to_thread(self._site.omission_log.list_omitted_blocks, profile)
+            return names.union(profile.frozen_blocks)
+
+        return self.run_coroutine(list_blocks(), timeout)
 
     def fetch_version(
         self,

@@ -12,12 +12,15 @@ from blockfed.errors import BlockfedError
 from blockfed.model.capacity import DEFAULT_PLANNED_SITE_COUNT
 from blockfed.model.thresholds import publish_thresholds
 from blockfed.operator.masks import MaskAdministrator
+from blockfed.operator.operator import Operator
 from blockfed.protocol.rpc import Address
+from blockfed.protocol.studies.catalog import PORT_OFFSET_STEP
 from blockfed.server.cluster.initialize import (
     initialize_federation,
     write_worker_directory,
 )
 from blockfed.server.cluster.process import NodeProcess
+from blockfed.server.cluster.study_creation import StudyOptions, create_study
 from blockfed.server.cluster.worker_node import resolve_staging_budgets
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
@@ -120,6 +123,7 @@ class LocalCluster:
         self._blocked_links: set[tuple[str, str]] = set()
         self._ports = PortReservations()
         self._listen_ports: dict[int, int] = {}  # by advertised port
+        self._port_offset = 0  # of the newest study
         self._resources = ExitStack()
 
     def __enter__(self) -> Self:
@@ -175,6 +179,39 @@ class LocalCluster:
         thresholds = publish_thresholds(schema, federation.initial_settings)
         for directory in site_directories:
             inherit_thresholds(directory, schema, thresholds)
+
+    def create_study(
+        self,
+        name: str,
+        config_path: PathLike,
+        model_path: PathLike,
+    ) -> Operator:
+        """Start a further study, and return its operator. The cluster closes it.
+
+        A node's signals and partitions also reach its processes of the study.
+        """
+        create_study(
+            self.operator,
+            name,
+            Path(config_path),
+            Path(model_path),
+            StudyOptions(self.reserve_port_offset()),
+            planned_site_count=self._planned_site_count,
+            timeout=START_TIMEOUT_SECONDS,
+        )
+        return self._resources.enter_context(Operator(self.federation_directory, study=name))
+
+    def reserve_port_offset(self) -> int:
+        """Reserve and route the ports of a further study on the current nodes."""
+        addresses = [node.address for node in (*self.replicas, *self.workers)]
+        ports = {a.port for a in addresses}
+        ports |= {self._listen_ports.get(port, port) for port in ports}
+        offset = self._ports.reserve_offset(ports, self._port_offset + PORT_OFFSET_STEP)
+        self._port_offset = offset
+        for address in addresses if self._relay else ():
+            listen_port = self._listen_ports[address.port] + offset
+            self._get_relay().add_route(address.node, address.port + offset, listen_port)
+        return offset
 
     def close_round(self, timeout: float | None = 60) -> int:
         """Close the open round now, and return its version's number once it is committed."""

@@ -2,6 +2,7 @@
 
 import secrets
 import socket
+from collections.abc import Collection
 
 HOST = "127.0.0.1"
 MAX_ATTEMPT_COUNT = 1000
@@ -31,6 +32,18 @@ class PortReservations:
                 self._close_sockets(kept_count=socket_count)
                 requested_port = secrets.choice(RETRY_PORTS)
         raise OSError(f"found no {count} consecutive free ports in {MAX_ATTEMPT_COUNT} attempts")
+
+    def reserve_offset(self, ports: Collection[int], min_offset: int) -> int:
+        """Reserve each of `ports` plus one offset, and return the offset."""
+        socket_count = len(self._sockets)
+        for offset in range(min_offset, min_offset + MAX_ATTEMPT_COUNT):
+            try:
+                for port in ports:
+                    self.reserve_port(port + offset)
+                return offset
+            except (OSError, OverflowError):
+                self._close_sockets(kept_count=socket_count)
+        raise OSError(f"found no free ports at an offset of {min_offset} or more from {ports}")
 
     def reserve_port(self, port: int = 0) -> int:
         reservation = socket.socket()

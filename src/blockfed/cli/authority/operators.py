@@ -23,13 +23,18 @@ def add_operator(
     name: NameArgument,
     output_directory: Annotated[Path, typer.Argument(help="A new directory for that person.")],
     role: Annotated[OperatorRole, typer.Option(help="A viewer only reads.")] = OperatorRole.VIEWER,
+    study: Annotated[
+        list[str] | None, typer.Option(help="Limit it to this study. Repeatable. Default: all.")
+    ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     timeout: TimeoutOption = DEFAULT_TIMEOUT_SECONDS,
     as_json: JsonOption = False,
 ) -> None:
     """Give a person a certificate of their own, without a signing key."""
     with Operator(directory) as operator:
-        record = operator.add_operator(name, output_directory, role=role, timeout=timeout)
+        record = operator.add_operator(
+            name, output_directory, role=role, studies=study or (), timeout=timeout
+        )
     text = f"Added {role} {name}. Hand over {output_directory} privately, for use as --directory."
     print_result(record, text, as_json)
 

@@ -24,8 +24,8 @@ from blockfed.cli.options import (
     TimeoutOption,
 )
 from blockfed.cli.output import format_time, print_json, print_result, print_table
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import ConfigurationError
-from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.schema import format_names
 from blockfed.model.text import escape_text
 from blockfed.operator.code import fetch_site_code, group_rollout
@@ -110,7 +110,8 @@ def sign_code(
     elif output is None:
         raise ConfigurationError("--federation needs --output")
     else:
-        file = ApprovalScope(federation_id, DEFAULT_STUDY_NAME).build_signature_file(key, digest)
+        scope = ApprovalScope(federation_id, SiteDirectory(directory).study_name)
+        file = scope.build_signature_file(key, digest)
     if output:
         write_record(output, file)
     result = f"Send {output} to the operator." if output else "The sites receive the signature."

@@ -152,7 +152,7 @@ def revoke_code(
 def _load_bundle(store: CodeStore, digest: Digest | None, timeout: float | None) -> Bundle:
     if digest and (bundle := store.find_bundle(digest)):
         return bundle
-    with CodeSession(store.site_directory) as session:
+    with CodeSession(store.study_path) as session:
         if digest is None:
             offer = session.run_coroutine(session.poll_code(CodePoll()), timeout)
             if (current := offer.assignment.bundle) is None:

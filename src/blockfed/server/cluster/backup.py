@@ -7,6 +7,7 @@ from pathlib import Path
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
+from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import Digest
 from blockfed.operator.audit import BrokenChainError
 from blockfed.operator.operator import Operator
@@ -22,14 +23,17 @@ from blockfed.server.cluster.backup_directory import (
     write_snapshot,
 )
 from blockfed.server.cluster.data_directory import hold_lock
+from blockfed.server.cluster.study_launcher import fetch_federation
 from blockfed.server.coordinator.records import (
     STATE_KEY,
     ClusterState,
 )
+from blockfed.server.deployment.federation import Federation
+from blockfed.server.deployment.nodes import FEDERATION_FILE_NAME
 from blockfed.server.replica.chunk_store import DiskCheck
 from blockfed.server.replica.record_store import UNKNOWN_DIGEST
-from blockfed.storage.files import create_directory
-from blockfed.storage.records import write_record
+from blockfed.storage.files import create_directory, write_file_durably
+from blockfed.storage.records import read_record, write_record
 
 MARKER_FILE_NAME = "blockfed-backup"  # without it, no file in the directory is ever deleted
 DEFAULT_KEPT_BACKUP_COUNT = 30
@@ -60,10 +64,25 @@ def write_backup(
                 if leased_numbers == numbers:  # otherwise retention has advanced since the snapshot
                     _copy_cluster(operator, directory, snapshot, numbers, frozen_digests, timeout)
                     break
+        if operator.study_name != DEFAULT_STUDY_NAME:
+            _copy_federation(operator, operator.study_name, directory, timeout)
         _replace_snapshot(
             VersionDirectory(directory), snapshot, numbers, frozen_digests, kept_backup_count
         )
     return state.latest
+
+
+def read_backup_federation(directory: Path) -> Federation | None:
+    """Return None for the default study, whose configuration is in each node's directory."""
+    path = directory / FEDERATION_FILE_NAME
+    return read_record(path, Federation) if path.exists() else None
+
+
+def _copy_federation(operator: Operator, name: str, directory: Path, timeout: float | None) -> None:
+    with operator.open_default_study() as session:
+        study = session.get_study(name, timeout)
+        fetch = fetch_federation(session.network, session.connection.replicas, study)
+        write_file_durably(directory / FEDERATION_FILE_NAME, session.run_coroutine(fetch, None))
 
 
 def _list_saved_numbers(state: ClusterState) -> set[int]:

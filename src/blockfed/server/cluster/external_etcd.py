@@ -4,6 +4,7 @@ import logging
 from pathlib import Path
 
 from blockfed.model.record import Record
+from blockfed.server.deployment.federation import Federation
 from blockfed.server.deployment.nodes import REPLICA_FILE_NAME, ReplicaConfig
 from blockfed.storage.records import read_record, write_record
 
@@ -32,3 +33,8 @@ def retain_external_etcd(config: ReplicaConfig, data_directory: Path) -> Replica
     if config.external_etcd_endpoints != stored:
         write_record(path, ExternalEtcd(endpoints=config.external_etcd_endpoints))
     return config
+
+
+def get_key_prefix(config: ReplicaConfig, federation: Federation) -> str:
+    is_external = bool(config.external_etcd_endpoints)
+    return f"blockfed/{federation.initial_version.digest[:16]}/" if is_external else ""

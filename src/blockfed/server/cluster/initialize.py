@@ -69,6 +69,41 @@ def initialize_federation(
     check_unused_directory(directory)
     if len(members) % 2 == 0:
         raise ConfigurationError(f"the replica count must be odd, such as 3; got {len(members)}")
+    with create_directory_atomically(directory) as draft:
+        first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
+        data_directory = first_replica / nodes.DATA_DIRECTORY_NAME
+        federation = store_initial_model(
+            config_path,
+            model_path,
+            data_directory,
+            planned_site_count,
+            mask_nodes,
+            local_mask_nodes,
+        )
+        shutil.copyfile(config_path, draft / "federation.toml")
+        create_authorities(draft, federation.name, members)
+        write_record(draft / nodes.FEDERATION_FILE_NAME, federation)
+        if federation.secure_aggregation:
+            credentials = write_mask_credentials(draft, federation.name, federation.mask_nodes)
+            if not mask_nodes:
+                service_directory = draft / nodes.MASK_SERVICE_DIRECTORY_NAME
+                initialize_mask_service(credentials, service_directory, ReleaseRules())
+        for member in members:
+            write_replica_directory(draft, federation, members, member.address)
+        for address in workers:
+            write_worker_directory(draft, federation, [m.address for m in members], address)
+    return federation
+
+
+def store_initial_model(
+    config_path: Path,
+    model_path: Path,
+    data_directory: Path,
+    planned_site_count: int,
+    mask_nodes: Sequence[Address],
+    local_mask_nodes: Sequence[Address] = (),
+) -> Federation:
+    """Validate the inputs, and store version 0 in a replica's `data_directory`."""
     config, model = read_config(config_path), Checkpoint(model_path)
     model.merge_ties()
     layout = Layout(build_schema(config, model.headers, model.metadata))
@@ -98,34 +133,16 @@ def initialize_federation(
     if is_masked:
         _check_masked_model(layout, model, config.secure_aggregation.max_buffer_value)
 
-    with create_directory_atomically(directory) as draft:
-        first_replica = draft / nodes.NODES_DIRECTORY_NAME / members[0].address.node
-        data_directory = first_replica / nodes.DATA_DIRECTORY_NAME
-        schema, record = _store_initial_version(
-            layout, model, config.hyperparameters, data_directory
-        )
-        federation = Federation(
-            name=config.name,
-            encoded_schema=schema.model_dump_json(),
-            cluster=config.cluster,
-            initial_version=record.id,
-            initial_settings=config.settings,
-            secure_aggregation=config.secure_aggregation if is_masked else None,
-            mask_nodes=tuple(mask_nodes or local_mask_nodes) if is_masked else (),
-        )
-        shutil.copyfile(config_path, draft / "federation.toml")
-        create_authorities(draft, federation.name, members)
-        write_record(draft / nodes.FEDERATION_FILE_NAME, federation)
-        if is_masked:
-            credentials = write_mask_credentials(draft, federation.name, federation.mask_nodes)
-            if not mask_nodes:
-                service_directory = draft / nodes.MASK_SERVICE_DIRECTORY_NAME
-                initialize_mask_service(credentials, service_directory, ReleaseRules())
-        for member in members:
-            write_replica_directory(draft, federation, members, member.address)
-        for address in workers:
-            write_worker_directory(draft, federation, [m.address for m in members], address)
-    return federation
+    schema, record = _store_initial_version(layout, model, config.hyperparameters, data_directory)
+    return Federation(
+        name=config.name,
+        encoded_schema=schema.model_dump_json(),
+        cluster=config.cluster,
+        initial_version=record.id,
+        initial_settings=config.settings,
+        secure_aggregation=config.secure_aggregation if is_masked else None,
+        mask_nodes=tuple(mask_nodes or local_mask_nodes) if is_masked else (),
+    )
 
 
 def write_replica_directory(

@@ -7,7 +7,7 @@ import os
 import signal
 import subprocess
 import sys
-from collections.abc import Collection, Sequence
+from collections.abc import Awaitable, Collection, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -23,6 +23,8 @@ logger = logging.getLogger(__name__)
 
 class NodeProcess:
     """A `blockfed` command in its own process group, so that a signal reaches its children too."""
+
+    _process_group: int | None = 0
 
     def __init__(
         self,
@@ -60,7 +62,7 @@ class NodeProcess:
                 stdout=log,
                 stderr=log,
                 env=environment,
-                process_group=0,
+                process_group=self._process_group,
             )
         if self._cores:
             os.sched_setaffinity(self._process.pid, self._cores)
@@ -96,8 +98,25 @@ class NodeProcess:
                 os.killpg(self._process.pid, signal_number)
 
 
-def supervise_processes(processes: Sequence[NodeProcess]) -> None:
-    """Keep `processes` running until this one is told to stop."""
+class StudyProcess(NodeProcess):
+    """It stays in its node's process group, so that a signal to the node reaches it too."""
+
+    _process_group = None
+
+    def _send_signal(self, signal_number: int) -> None:
+        if self._process:
+            self._process.send_signal(signal_number)
+
+
+def stop_processes(processes: Collection[NodeProcess]) -> None:
+    for process in processes:
+        process.request_stop()
+    for process in processes:
+        process.stop()
+
+
+def supervise_processes(processes: Sequence[NodeProcess], *services: Awaitable[None]) -> None:
+    """Keep `processes` and `services` running until this one is told to stop."""
 
     async def restart_processes() -> NoReturn:
         while True:
@@ -111,9 +130,6 @@ def supervise_processes(processes: Sequence[NodeProcess]) -> None:
             await asyncio.sleep(RESTART_INTERVAL_SECONDS)
 
     try:
-        asyncio.run(run_until_first(wait_for_shutdown(), restart_processes()))
+        asyncio.run(run_until_first(wait_for_shutdown(), restart_processes(), *services))
     finally:
-        for process in processes:
-            process.request_stop()
-        for process in processes:
-            process.stop()
+        stop_processes(processes)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from functools import partial
@@ -9,14 +10,17 @@ from pathlib import Path
 
 from blockfed.concurrency import run_until_first
 from blockfed.protocol.announcements import CONFIRM_RETIREMENT, GET_MASK_CERTIFICATES, Announcement
+from blockfed.protocol.studies.catalog import KnownStudies, Study
 from blockfed.resources import count_cores
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.security.self_renewals import keep_reporting_renewals, store_renewal
 from blockfed.server.cluster.data_directory import REPLICA_LOCK_FILE_NAME, hold_lock
-from blockfed.server.cluster.external_etcd import retain_external_etcd
+from blockfed.server.cluster.external_etcd import get_key_prefix, retain_external_etcd
 from blockfed.server.cluster.keys import build_replica_renewers, follow_authorities
 from blockfed.server.cluster.replica_secrets import ReplicaSecrets
 from blockfed.server.cluster.shutdown import wait_for_shutdown
+from blockfed.server.cluster.study_launcher import StudyLauncher
+from blockfed.server.cluster.study_replica import serve_study_replica
 from blockfed.server.dashboard.service import add_dashboard
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
@@ -32,6 +36,7 @@ from blockfed.server.replica.etcd_copies import maintain_etcd_copies
 from blockfed.server.replica.mask_certificates import fetch_mask_certificates
 from blockfed.server.replica.revocations import RevocationSynchronizer
 from blockfed.server.replica.service import Replica
+from blockfed.server.replica.study_catalog import add_catalog_routes
 from blockfed.storage.files import create_directory
 from blockfed.storage.records import read_record
 from blockfed.transport.http.client import HttpNetwork
@@ -58,6 +63,18 @@ def run_replica(
         config = retain_external_etcd(config, data_directory)
         binary = None if config.external_etcd_endpoints else find_etcd_binary(config.etcd_binary)
         asyncio.run(_serve_replica(directory, data_directory, config, binary))
+
+
+def run_study_replica(
+    directory: Path, data_directory: Path, study_directory: Path, region: str | None
+) -> None:
+    """Run a further study's replica, as a child of the one in `data_directory`."""
+    config = read_record(directory / nodes.REPLICA_FILE_NAME, ReplicaConfig).replace(region=region)
+    config = retain_external_etcd(config, data_directory)
+    tune_process(is_replica=True)
+    with hold_lock(study_directory / REPLICA_LOCK_FILE_NAME), asyncio.Runner() as runner:
+        runner.get_loop().set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT))
+        runner.run(serve_study_replica(directory, study_directory, config))
 
 
 async def _serve_replica(
@@ -89,7 +106,7 @@ async def _serve_replica(
             confirm_reply=supervisor.confirm_history if supervisor else None,
             get_history_index=supervisor.get_history_index if supervisor else None,
         )
-        if prefix := "" if supervisor else f"blockfed/{federation.initial_version.digest[:16]}/":
+        if prefix := get_key_prefix(config, federation):
             logger.info("using the external etcd's keys under %s", prefix)
         store = await stack.enter_async_context(open_threaded_store(etcd, prefix))
         authority = CertificateAuthority(directory / AUTHORITY_DIRECTORY_NAME)
@@ -122,6 +139,15 @@ async def _serve_replica(
         async def get_announcement() -> Announcement:
             return replica.state.announcement if replica.state else Announcement()
 
+        async def list_studies(_known: KnownStudies) -> Iterable[Study]:
+            return replica.state.running_studies if replica.state else ()
+
+        command = ["replica", str(directory), f"--data={data_directory}"]
+        command += [f"--region={config.region}"] if config.region else []
+        launcher = StudyLauncher(
+            data_directory, network, config.replicas, list_studies, lambda *_: [command]
+        )
+        add_catalog_routes(replica, data_directory)
         revocations = RevocationSynchronizer(directory, credentials.peer, replica, leader)
         network.revoked_servers.check_peer = replica.router.check_peer
         monitor_replica(replica, credentials)
@@ -134,8 +160,9 @@ async def _serve_replica(
             serve_router(replica.router, credentials, config.listen_host, port, replica.file_limit)
         )
         logger.info("serving as %s", config.address)
-        services = [_run_until_shutdown(replica), *([supervisor.run()] if supervisor else [])]
+        services = [supervisor.run()] if supervisor else []
         await run_until_first(
+            _run_until_shutdown(replica, launcher),
             *services,
             revocations.run(),
             traffic.run(),
@@ -149,6 +176,8 @@ async def _serve_replica(
         )
 
 
-async def _run_until_shutdown(replica: Replica) -> None:
-    await run_until_first(wait_for_shutdown(), replica.run(), replica.disk.run_probes())
+async def _run_until_shutdown(replica: Replica, launcher: StudyLauncher) -> None:
+    await run_until_first(
+        wait_for_shutdown(), replica.run(), replica.disk.run_probes(), launcher.run()
+    )
     await replica.coordinator.election.resign_leadership()  # while the etcd member still runs

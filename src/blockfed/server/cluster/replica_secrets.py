@@ -57,9 +57,14 @@ def issue_etcd_credentials(config: ReplicaConfig, node_directory: Path) -> None:
 
 class ReplicaSecrets:
     def __init__(
-        self, config: ReplicaConfig, directory: Path, supervisor: MemberSupervisor | None
+        self,
+        config: ReplicaConfig,
+        directory: Path,
+        supervisor: MemberSupervisor | None,
+        key_purpose: str = "attestation",
     ) -> None:
         self.attestation_keys: list[bytes] = []  # changes in place; the first one signs
+        self._key_purpose = key_purpose
         self._config = config
         self._directory = directory
         self._supervisor = supervisor
@@ -107,7 +112,7 @@ class ReplicaSecrets:
             self.attestation_keys[:] = [
                 CertificateAuthority(
                     self._directory / AUTHORITY_DIRECTORY_NAME if path == initial_path else path
-                ).derive_secret("attestation")
+                ).derive_secret(self._key_purpose)
                 for path in authorities.trusted
             ]
             if self._supervisor and authorities.trusted != [initial_path]:

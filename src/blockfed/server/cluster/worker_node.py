@@ -6,6 +6,7 @@ import os
 import secrets
 import shutil
 import time
+from collections.abc import Iterable
 from functools import partial
 from pathlib import Path
 
@@ -14,6 +15,13 @@ from blockfed.concurrency import run_until_first
 from blockfed.errors import ConfigurationError
 from blockfed.protocol.announcements import GET_ANNOUNCEMENT
 from blockfed.protocol.rpc import Empty
+from blockfed.protocol.studies.catalog import (
+    MAX_PROCESS_COUNT,
+    WATCH_STUDIES,
+    KnownStudies,
+    Study,
+    StudyResources,
+)
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.resources import count_cores, read_machine_memory_bytes, read_memory_bytes
 from blockfed.security.renewal import Renewer, request_certificate
@@ -21,6 +29,7 @@ from blockfed.server.cluster.data_directory import WORKER_LOCK_FILE_NAME, hold_l
 from blockfed.server.cluster.keys import follow_authorities
 from blockfed.server.cluster.process import NodeProcess, supervise_processes
 from blockfed.server.cluster.shutdown import wait_for_shutdown
+from blockfed.server.cluster.study_launcher import StudyLauncher, follow_credentials
 from blockfed.server.deployment import nodes
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.deployment.nodes import WorkerConfig
@@ -40,6 +49,8 @@ FOREIGN_MEMORY_FRACTION = 0.2  # of the staging memory, for chunks of slower wor
 RESIDENT_UPDATE_COUNT = 2  # bounds the staging memory that a small model occupies from the start
 DRAIN_TIMEOUT_SECONDS = 30
 MIN_PROCESS_MEMORY_BYTES = 512 << 20  # an idle process takes about 110 MiB
+STUDY_STAGING_FRACTION = 1 / 8  # of the default study's budgets, for each further study
+UPDATE_BYTES_PER_STUDY_PROCESS = 32 << 20  # so that a small model has few idle processes
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +59,12 @@ def choose_process_count() -> int:
     return max(min(count_cores(), read_memory_bytes() // MIN_PROCESS_MEMORY_BYTES), 1)
 
 
-def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | None = None) -> None:
+def run_workers(
+    directory: Path,
+    config: WorkerConfig,
+    data_directory: Path | None = None,
+    runs_studies: bool = True,
+) -> None:
     """Run until SIGTERM or SIGINT, then hand the chunks to the other workers."""
     federation = read_record(directory / nodes.FEDERATION_FILE_NAME, Federation)
     data_directory = create_directory(data_directory or directory / nodes.DATA_DIRECTORY_NAME)
@@ -56,20 +72,92 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
     memory_bytes, disk_bytes = resolve_staging_budgets(
         federation, config, process_count, data_directory
     )
+    config = config.replace(
+        process_count=process_count,
+        staging_memory_bytes=memory_bytes,
+        staging_disk_bytes=disk_bytes,
+    )
     if process_count > 1:
-        options = {
-            "--processes": 1,
-            "--host": config.address.host,
-            "--machine": config.machine or config.address.host,
-            "--staging-memory": memory_bytes,
-            "--staging-disk": disk_bytes,
-            "--weight": config.weight,
-            "--data": data_directory,
-        } | ({"--region": config.region} if config.region else {})
-        arguments = ["worker", str(directory), *(f"{k}={v}" for k, v in options.items())]
-        ports = range(config.address.port, config.address.port + process_count)
-        supervise_processes([NodeProcess([*arguments, f"--port={port}"]) for port in ports])
-        return
+        commands = _list_commands(directory, config)
+        processes = [
+            NodeProcess([*c, f"--data={data_directory}", "--no-studies"]) for c in commands
+        ]
+        supervise_processes(processes, _run_studies(directory, data_directory, config))
+    else:
+        _run_process(directory, data_directory, federation, config, runs_studies)
+
+
+def run_study_worker(directory: Path, config: WorkerConfig, study_directory: Path) -> None:
+    """Run one process of a further study. `config` has its budgets, and the default ports."""
+    study = read_record(study_directory / nodes.STUDY_FILE_NAME, Study)
+    config = config.replace(
+        address=study.location.shift_addresses([config.address])[0],
+        replicas=study.location.shift_addresses(config.replicas),
+        listen_port=config.listen_port and config.listen_port + study.port_offset,
+    )
+    federation = read_record(study_directory / nodes.FEDERATION_FILE_NAME, Federation)
+    data_directory = create_directory(study_directory / nodes.DATA_DIRECTORY_NAME)
+    _run_process(directory, data_directory, federation, config, runs_studies=False)
+
+
+def _list_commands(directory: Path, config: WorkerConfig) -> list[list[str]]:
+    options = {
+        "--processes": 1,
+        "--host": config.address.host,
+        "--machine": config.machine or config.address.host,
+        "--staging-memory": config.staging_memory_bytes,
+        "--staging-disk": config.staging_disk_bytes,
+        "--weight": config.weight,
+    } | ({"--region": config.region} if config.region else {})
+    arguments = ["worker", str(directory), *(f"{k}={v}" for k, v in options.items())]
+    ports = range(config.address.port, config.address.port + (config.process_count or 1))
+    return [[*arguments, f"--port={port}"] for port in ports]
+
+
+def resolve_study_resources(
+    config: WorkerConfig, resources: StudyResources, update_bytes: int
+) -> WorkerConfig:
+    """Return `config`, which has the default study's resources, with those of a further study."""
+    default_count = config.process_count or 1
+    requested_count = resources.process_count or -(-update_bytes // UPDATE_BYTES_PER_STUDY_PROCESS)
+    count = min(max(requested_count, 1), default_count, MAX_PROCESS_COUNT)
+    share = STUDY_STAGING_FRACTION * default_count / count
+    memory_bytes, disk_bytes = resources.staging_memory_bytes, resources.staging_disk_bytes
+    if memory_bytes is None:
+        memory_bytes = int((config.staging_memory_bytes or 0) * share)
+    if disk_bytes is None:
+        disk_bytes = int((config.staging_disk_bytes or 0) * share)
+    return config.replace(
+        process_count=count,
+        staging_memory_bytes=memory_bytes,
+        staging_disk_bytes=max(disk_bytes, update_bytes - memory_bytes),
+    )
+
+
+async def _run_studies(directory: Path, data_directory: Path, config: WorkerConfig) -> None:
+    async def list_studies(known: KnownStudies) -> Iterable[Study]:
+        return (await leader.call(WATCH_STUDIES, known)).studies
+
+    def list_commands(study: Study, study_directory: Path) -> list[list[str]]:
+        federation = read_record(study_directory / nodes.FEDERATION_FILE_NAME, Federation)
+        size = _compute_update_bytes(federation)
+        return _list_commands(directory, resolve_study_resources(config, study.resources, size))
+
+    credentials = Credentials(directory)
+    async with HttpNetwork(credentials) as network:
+        leader = LeaderClient(network, replicas := config.replicas)
+        launcher = StudyLauncher(data_directory, network, replicas, list_studies, list_commands)
+        await run_until_first(launcher.run(), follow_credentials(credentials))
+
+
+def _run_process(
+    directory: Path,
+    data_directory: Path,
+    federation: Federation,
+    config: WorkerConfig,
+    runs_studies: bool,
+) -> None:
+    memory_bytes, disk_bytes = resolve_staging_budgets(federation, config, 1, data_directory)
     update_bytes = _compute_update_bytes(federation)
     spare_bytes = memory_bytes + disk_bytes - update_bytes
     foreign_bytes = min(int(FOREIGN_MEMORY_FRACTION * memory_bytes), spare_bytes)
@@ -87,11 +175,10 @@ def run_workers(directory: Path, config: WorkerConfig, data_directory: Path | No
         memory_bytes, min(memory_bytes - foreign_bytes, RESIDENT_UPDATE_COUNT * update_bytes)
     )
     with hold_lock(data_directory / WORKER_LOCK_FILE_NAME, is_shared=True):
-        asyncio.run(
-            _serve_worker(
-                Credentials(directory), data_directory, federation, config, info, foreign_bytes
-            )
-        )
+        credentials = Credentials(directory)
+        worker = _serve_worker(credentials, data_directory, federation, config, info, foreign_bytes)
+        studies = [_run_studies(directory, data_directory, config)] if runs_studies else []
+        asyncio.run(run_until_first(worker, *studies))
 
 
 def resolve_staging_budgets(
@@ -142,22 +229,28 @@ async def _serve_worker(
         worker.machine_memory_bytes = read_memory_bytes()
         network.revoked_servers.check_peer = worker.router.check_peer
         monitor_worker(worker, credentials)
-        leader, directory = LeaderClient(network, config.replicas), credentials.directory
-        renewer = Renewer(directory, partial(request_certificate, leader, directory), credentials)
 
         async def drain_at_shutdown() -> None:
             await wait_for_shutdown()
             await worker.drain_shard(DRAIN_TIMEOUT_SECONDS)
 
         port = config.listen_port or config.address.port
-        async with serve_router(worker.router, credentials, config.listen_host, port):
+        host, offset = config.listen_host, config.address.port_offset
+        async with serve_router(worker.router, credentials, host, port, port_offset=offset):
             logger.info("serving as %s", config.address)
             if not IS_NATIVE:
                 logger.warning("folding with NumPy, which is slower; reinstall with a C compiler")
-            await run_until_first(
-                drain_at_shutdown(),
-                worker.run(),
-                worker.disk.run_probes(),
-                renewer.run(),
-                follow_authorities(renewer, lambda: leader.call(GET_ANNOUNCEMENT, Empty())),
+            keys = (
+                follow_credentials(credentials)
+                if federation.study_name
+                else _renew_credentials(credentials, LeaderClient(network, config.replicas))
             )
+            await run_until_first(drain_at_shutdown(), worker.run(), worker.disk.run_probes(), keys)
+
+
+async def _renew_credentials(credentials: Credentials, leader: LeaderClient) -> None:
+    directory = credentials.directory
+    renewer = Renewer(directory, partial(request_certificate, leader, directory), credentials)
+    await run_until_first(
+        renewer.run(), follow_authorities(renewer, lambda: leader.call(GET_ANNOUNCEMENT, Empty()))
+    )

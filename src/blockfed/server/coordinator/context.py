@@ -81,6 +81,7 @@ class LeaderContext(LeaderTerm):
         self.prober = prober
         self._throttle = throttle
         self._sequence = itertools.count(1)
+        self.catalog_signal = Signal()  # a further study is added or archived
         self._reader_list = ReaderList(state_store, self.issue_sequence_id)
 
         self.scheduler_signal = Signal()  # the scheduler may have something to do

@@ -13,6 +13,8 @@ Each key has a JSON value:
 - `actions/`, `evaluations/`: Entries for the next ledger
 - `version-loss`: The highest committed version that the history lacks. It suspends the service.
 - `observations/`: The dashboard's data
+- `studies/NAME.ID/`: The same keys of each further study
+- `revocation-count`: What each further study's commit compares, so that none misses a revocation
 """
 
 import json
@@ -40,6 +42,7 @@ from blockfed.protocol.membership import RevocationList
 from blockfed.protocol.operators import OperatorRecord
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME, RegionChoice
 from blockfed.protocol.sites import Declaration, Refusal, SequenceId
+from blockfed.protocol.studies.catalog import Study
 from blockfed.protocol.study import SiteError
 from blockfed.protocol.versioning import (
     MIN_PROTOCOL_VERSION,
@@ -54,6 +57,7 @@ STATE_KEY = "state"  # ClusterState
 PLACEMENT_KEY = "placement"  # Placement, of the default group
 WEIGHT_CAPACITY_KEY = "weight-capacity"  # WeightCapacity
 VERSION_LOSS_KEY = "version-loss"  # VersionLoss
+REVOCATION_COUNT_KEY = "revocation-count"  # see ClusterState.encode_shared_values
 PLACEMENT_PREFIX = "placements/"  # + the name of any other group: Placement
 BATCH_PREFIX = "batches/"  # + position in the open round: BatchRecord
 SITE_PREFIX = "sites/"  # + name: SiteRecord
@@ -184,6 +188,10 @@ class ClusterState(_StateHeader):
     worker_groups: Annotated[dict[str, tuple[str, str]], OMIT_IF_EMPTY] = {}
     operators: Annotated[dict[str, OperatorRecord], OMIT_IF_EMPTY] = {}
     code_bundles: Annotated[tuple[PublishedBundle, ...], OMIT_IF_EMPTY] = ()  # the current one last
+    # These need `Feature.STUDIES`. Only the default study has the first two.
+    studies: Annotated[dict[str, Study], OMIT_IF_EMPTY] = {}  # by name
+    used_port_offsets: Annotated[tuple[int, ...], OMIT_IF_EMPTY] = ()
+    is_further_study: Annotated[bool, OMIT_IF_EMPTY] = False
     # Retention is a function of this record, so every replica keeps the same versions.
     oldest_recent_version: int = 0
     versions_before_loss: tuple[int, ...] = ()  # still recent, because lost numbers do not count
@@ -274,6 +282,22 @@ class ClusterState(_StateHeader):
 
     def set_operator(self, record: OperatorRecord) -> Self:
         return self.replace(operators=self.active_operators | {record.name: record})
+
+    @property
+    def needs_allow_list(self) -> bool:
+        """Whether a certificate may be valid without a right to this study."""
+        return bool(self.lost_versions or self.studies or self.is_further_study)
+
+    @property
+    def running_studies(self) -> tuple[Study, ...]:
+        return tuple(study for study in self.studies.values() if not study.is_archived)
+
+    def encode_shared_values(self) -> dict[str, bytes]:
+        """Return what further studies compare. A replaced key's site still counts."""
+        if not self.studies:
+            return {}
+        count = len(set(self.revoked_credentials).difference(self.key_replacements))
+        return {REVOCATION_COUNT_KEY: b"%d" % count}
 
     def add_revocations(self, revocations: RevocationList, now: float) -> Self:
         return self.replace(**dict(self.revocations.merge_list(revocations, now)))

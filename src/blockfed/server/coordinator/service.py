@@ -17,7 +17,6 @@ from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
-from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import compute_digest
 from blockfed.protocol import control, evaluation, leases, membership, operators, sites, workers
 from blockfed.protocol.activity import GET_AGREEMENT, GET_SITE_ACTIVITY
@@ -34,7 +33,7 @@ from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.statistics import GET_STATISTICS, REPORT_STATISTICS
-from blockfed.protocol.study import REPORT_ERROR, SET_FINISHED
+from blockfed.protocol.study import ENROLLMENT_ENDPOINTS, REPORT_ERROR, SET_FINISHED
 from blockfed.protocol.throttle import ReaderThrottle
 from blockfed.protocol.versioning import PROTOCOL_VERSION, check_protocol_version
 from blockfed.protocol.witnesses import Attestation, WitnessReport
@@ -100,6 +99,8 @@ class Coordinator:
         region: str | None = None,
     ) -> None:
         self.context: LeaderContext | None = None
+        # Each is called before a term serves, and returns a loop that runs until the term ends.
+        self.term_loops: list[Callable[[LeaderContext], Awaitable[NoReturn]]] = []
         self.election = Election(store, name, federation.cluster.leader_timeout_seconds)
         self.replica_prober = prober = ReplicaProber(
             name, replicas, network, federation.cluster.leader_timeout_seconds, disk, region
@@ -206,6 +207,7 @@ class Coordinator:
         handler: Callable[[LeaderContext, Peer, Request], Awaitable[Reply]],
     ) -> None:
         """Serve `endpoint` while this replica leads, and name the leader while it does not."""
+        needs_invitation = endpoint not in ENROLLMENT_ENDPOINTS
 
         async def handle_request(peer: Peer, request: Request) -> Reply:
             if isinstance(request, WitnessReport):  # whether or not this replica leads
@@ -215,8 +217,11 @@ class Coordinator:
             try:
                 context = await self._get_context(peer)
                 _admit_release(context, peer)
-                if peer.access and router.study_name == DEFAULT_STUDY_NAME:
+                if peer.access and not self._federation.study_name:
                     api.named_operators.get_operator(context.state_store.state, peer)
+                checks_list = needs_invitation and context.state_store.state.needs_allow_list
+                if checks_list and peer.role is Role.SITE:
+                    await api.membership.admit_site(context, peer)
                 reply = await handler(context, peer, request)
                 if isinstance(reply, sites.RoutingReply) and context.state_store.state.is_paused:
                     reply = reply.replace(is_paused=True)
@@ -337,6 +342,7 @@ class Coordinator:
             state_store.write_observations(),
             state_store.complete_comparisons(),
             measure_agreement(self.context),
+            *(start_loop(self.context) for start_loop in self.term_loops),
         )
 
     async def _bootstrap_state(self, leadership: Leadership) -> ClusterState:
@@ -361,6 +367,7 @@ class Coordinator:
                     started_at=time.time(),
                     grant_key=generate_grant_key(),
                     oldest_recent_version=record.manifest.number,
+                    is_further_study=bool(self._federation.study_name),
                 )
                 is_new = bool(self._federation.secure_aggregation and not restored)
                 if await write_initial_state(leadership, state, votes, needs_capacity=is_new):

@@ -3,7 +3,7 @@
 import time
 
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.membership import SiteRecord
+from blockfed.protocol.membership import SiteRecord, SiteState
 from blockfed.protocol.rpc import Peer
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.metadata.leadership import Leadership
@@ -30,3 +30,14 @@ class LeaderTerm:
             return site
         await self.confirm_leadership()  # a deposed leader does not know the newest sites
         raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked or not enrolled")
+
+    def find_enrollment(self, peer: Peer) -> SiteRecord | None:
+        """Return the record of the calling site, also if that takes part only in other studies."""
+        site = self.state_store.registry.get(peer.name)
+        expected = peer.credential_id, SiteState.ENROLLED
+        return site if site and (site.credential_id, site.state) == expected else None
+
+    async def get_enrollment(self, peer: Peer) -> SiteRecord:
+        """Like `get_enrolled_site`, for what the default study serves on behalf of all studies."""
+        site = self.find_enrollment(peer)
+        return site if site and site.is_enrollment_only else await self.get_enrolled_site(peer)

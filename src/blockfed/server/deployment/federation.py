@@ -20,6 +20,7 @@ class Federation(Record):
     initial_settings: Settings
     secure_aggregation: Annotated[SecureAggregationConfig | None, OMIT_IF_NONE] = None  # if enabled
     mask_nodes: Annotated[tuple[Address, ...], OMIT_IF_EMPTY] = ()
+    study_name: Annotated[str | None, OMIT_IF_NONE] = None  # None: the default study
 
     @cached_property
     def layout(self) -> Layout:

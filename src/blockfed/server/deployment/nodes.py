@@ -18,6 +18,7 @@ from blockfed.transport.sockets import ALL_ADDRESSES
 ETCD_AUTHORITY_DIRECTORY_NAME = "etcd-authority"
 
 FEDERATION_FILE_NAME = "federation.json"
+STUDY_FILE_NAME = "study.json"
 WORKER_FILE_NAME = "worker.json"
 ETCD_CREDENTIALS_DIRECTORY_NAME = "etcd-credentials"
 DATA_DIRECTORY_NAME = "data"

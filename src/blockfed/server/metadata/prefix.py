@@ -2,6 +2,8 @@
 
 from blockfed.server.metadata.store import MetadataStore, Transaction, TransactionResult
 
+PARENT_PREFIX = "../"  # + a key of the underlying store
+
 
 class PrefixedStore:
     def __init__(self, store: MetadataStore, prefix: str) -> None:
@@ -9,21 +11,26 @@ class PrefixedStore:
         self._prefix = prefix
 
     async def get(self, key: str) -> bytes | None:
-        return await self._store.get(self._prefix + key)
+        return await self._store.get(self._resolve_key(key))
 
     async def get_prefix(self, prefix: str) -> dict[str, bytes]:
-        values = await self._store.get_prefix(self._prefix + prefix)
-        return {key.removeprefix(self._prefix): value for key, value in values.items()}
+        values = await self._store.get_prefix(resolved := self._resolve_key(prefix))
+        return {prefix + key.removeprefix(resolved): value for key, value in values.items()}
 
     async def transact(self, transaction: Transaction) -> TransactionResult:
-        prefix = self._prefix
+        resolve_key = self._resolve_key
+        expected_keys = {resolve_key(key): key for key in transaction.expected}
         result = await self._store.transact(
             Transaction(
-                expected={prefix + key: value for key, value in transaction.expected.items()},
-                puts={prefix + key: value for key, value in transaction.puts.items()},
-                deletes=[prefix + key for key in transaction.deletes],
-                deleted_prefixes=[prefix + key for key in transaction.deleted_prefixes],
+                expected={resolve_key(key): value for key, value in transaction.expected.items()},
+                puts={resolve_key(key): value for key, value in transaction.puts.items()},
+                deletes=list(map(resolve_key, transaction.deletes)),
+                deleted_prefixes=list(map(resolve_key, transaction.deleted_prefixes)),
             )
         )
-        actual = {key.removeprefix(prefix): value for key, value in result.actual.items()}
+        actual = {expected_keys[key]: value for key, value in result.actual.items()}
         return TransactionResult(result.succeeded, actual)
+
+    def _resolve_key(self, key: str) -> str:
+        is_outside = key.startswith(PARENT_PREFIX)
+        return key.removeprefix(PARENT_PREFIX) if is_outside else self._prefix + key

@@ -38,9 +38,9 @@ class ThreadedStore:
 
 @asynccontextmanager
 async def open_threaded_store(
-    manager: AbstractAsyncContextManager[MetadataStore], prefix: str = ""
+    manager: AbstractAsyncContextManager[MetadataStore], *prefixes: str
 ) -> AsyncIterator[ThreadedStore]:
-    """Enter `manager` on a new thread, and yield its keys under `prefix`."""
+    """Enter `manager` on a new thread, and yield its keys under the nested `prefixes`."""
     loop, stop_requested = create_event_loop(), asyncio.Event()
 
     def run_loop() -> None:
@@ -51,7 +51,9 @@ async def open_threaded_store(
     try:
         store = await run_on_loop(loop, manager.__aenter__())
         try:
-            yield ThreadedStore(PrefixedStore(store, prefix) if prefix else store, loop)
+            for prefix in filter(None, prefixes):
+                store = PrefixedStore(store, prefix)
+            yield ThreadedStore(store, loop)
         finally:
             await run_on_loop(loop, manager.__aexit__(None, None, None))
     finally:

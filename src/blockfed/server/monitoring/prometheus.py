@@ -22,19 +22,22 @@ def write_prometheus_files(
     authority: CertificateAuthority,
     federation_name: str,
     addresses: Mapping[Role, Sequence[Address]],
+    further_studies: Mapping[str, Mapping[Role, Sequence[Address]]] | None = None,
 ) -> None:
     """Write a configuration, the alert rules, and a new certificate that can only read metrics."""
     peer = Peer(Role.MONITOR, "prometheus", generate_credential_id())
     authority.issue_credentials(peer, create_directory(directory))
-    groups: dict[tuple[Role, str], list[Address]] = defaultdict(list)
-    for role, role_addresses in addresses.items():
-        for address in role_addresses:
-            groups[role, address.node].append(address)
+    groups: dict[tuple[str, Role, str], list[Address]] = defaultdict(list)
+    for study, study_addresses in {"": addresses, **(further_studies or {})}.items():
+        for role, role_addresses in study_addresses.items():
+            for address in role_addresses:
+                groups[study, role, address.node].append(address)
     config = {
         "global": {"scrape_interval": "15s", "evaluation_interval": "15s"},
         "rule_files": [RULES_FILE_NAME],
         "scrape_configs": [
-            _build_job(federation_name, role, group) for (role, _), group in groups.items()
+            _build_job(federation_name, study, role, group)
+            for (study, role, _), group in groups.items()
         ],
     }
     rules = (files("blockfed.server.monitoring") / RULES_FILE_NAME).read_bytes()
@@ -43,13 +46,16 @@ def write_prometheus_files(
     write_file_durably(directory / CONFIG_FILE_NAME, f"{content}\n".encode())
 
 
-def _build_job(federation_name: str, role: Role, addresses: Sequence[Address]) -> dict[str, Any]:
+def _build_job(
+    federation_name: str, study: str, role: Role, addresses: Sequence[Address]
+) -> dict[str, Any]:
     """Return one node's job: Prometheus verifies one server name for each job."""
     node = addresses[0].node
     targets = [format_url(a.host, a.port).removeprefix("https://") for a in addresses]
-    labels = {"federation": federation_name, "role": role, "node": node}
+    suffix = f"/{study}" if study else ""  # the alert rules aggregate by federation
+    labels = {"federation": federation_name + suffix, "role": role, "node": node}
     return {
-        "job_name": f"blockfed-{node}",
+        "job_name": f"blockfed-{node}{suffix}",
         "scheme": "https",
         "tls_config": {
             "ca_file": CA_FILE_NAME,

@@ -1,4 +1,4 @@
-"""Finds the certificates whose site or operator a restore has lost, which no revocation lists."""
+"""A replica's check of the study's allow list. `state/reader_list.py` has the workers'."""
 
 from collections.abc import Callable
 
@@ -29,13 +29,14 @@ class ReaderRegistry:
             return False
         check_list_age(self._get_state_age_seconds())
         number = state.first_valid_number  # increases with each loss
-        if peer.access or self._confirmed_numbers.get(peer.credential_id, 0) == number:
+        is_confirmed = self._confirmed_numbers.get(peer.credential_id) == number
+        if peer.access or is_confirmed or not state.needs_allow_list:
             return True
         try:
             value = await self._store.get(SITE_PREFIX + peer.name)
         except StoreUnavailableError as error:
             raise RequestError(ErrorCode.NO_QUORUM, str(error)) from None
-        if value is None or SiteRecord.decode(value).credential_id != peer.credential_id:
+        if value is None or not SiteRecord.decode(value).admits_credential(peer.credential_id):
             return False
         self._confirmed_numbers[peer.credential_id] = number
         return True

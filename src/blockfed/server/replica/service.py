@@ -129,6 +129,7 @@ class Replica:
         )
         witnesses.disk_evidence.get_highest_number = self._get_highest_known_number
         self.router = router = Router(self._check_peer)
+        router.study_name = federation.study_name or router.study_name
         router.get_revoked_ids = self._get_revoked_ids
         self.coordinator = Coordinator(
             name,

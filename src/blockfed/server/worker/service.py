@@ -88,6 +88,7 @@ class Worker:
         self._home = HomeService(info.worker_id, network, replicas)
 
         self.router = router = Router(self._state.check_peer)
+        router.study_name = federation.study_name or router.study_name
         router.get_revoked_ids = self._state.get_revoked_ids
         add_probe_routes(router, network)
         measure_ingress = self._ingress.measure_handler

@@ -26,7 +26,7 @@ class WorkerState:
         self.mirror: WorkerInfo | None = None
         self.reconcile: Reconcile | None = None  # the newest one
         self.attestation: Attestation | None = None  # of the highest version
-        self.reader_list_id: SequenceId | None = None  # None: no registration can have been lost
+        self.reader_list_id: SequenceId | None = None  # None: each valid certificate may read
         self._reader_credentials: frozenset[str] = frozenset()
         self._epoch = 0
         self._reconciled_at = -math.inf
@@ -57,9 +57,15 @@ class WorkerState:
 
     def check_peer(self, peer: Peer) -> None:
         check_revocation(peer, self.get_revoked_ids(), get_monotonic_time() - self._reconciled_at)
+        if peer.role is Role.SITE and not self._is_listed(peer):  # retryable: this list may lag
+            detail = f"this node has no registration of {peer.role} {peer.name!r}"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail)
 
     async def is_reader_registered(self, peer: Peer) -> bool:
         check_list_age(get_monotonic_time() - self._reconciled_at)  # infinite after a restart
+        return self._is_listed(peer)
+
+    def _is_listed(self, peer: Peer) -> bool:
         return self.reader_list_id is None or peer.credential_id in self._reader_credentials
 
     def check_grant(self, peer: Peer, grant: Grant) -> None:

@@ -1,5 +1,6 @@
 """A site's requests for training code."""
 
+import asyncio
 from concurrent.futures import Future
 
 from blockfed.bundles.bundle import Bundle
@@ -7,6 +8,7 @@ from blockfed.client.code_bundles import fetch_bundle
 from blockfed.client.session import Session
 from blockfed.model.record import Digest
 from blockfed.protocol.code.endpoints import POLL_CODE, CodeOffer, CodePoll
+from blockfed.site.privacy.policy import check_participation
 
 
 class CodeSession(Session):
@@ -19,6 +21,7 @@ class CodeSession(Session):
         return self._start_coroutine(self.fetch_bundle(digest))
 
     async def poll_code(self, poll: CodePoll) -> CodeOffer:
+        await asyncio.to_thread(check_participation, self._paths.study_path)
         try:
             offer = await self._leader.call(POLL_CODE, poll)
         finally:

@@ -11,12 +11,13 @@ from pathlib import Path
 from blockfed.bundles.bundle import Bundle, BundleError
 from blockfed.bundles.signatures import ApprovalScope
 from blockfed.client.code_bundles import read_federation_id
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import Digest, Record
 from blockfed.protocol.code.records import Signatures
 from blockfed.protocol.rpc import Role
-from blockfed.site.privacy.policy import read_policy
+from blockfed.site.privacy.policy import check_participation, read_policy
 from blockfed.storage.files import create_directory, hold_file_lock, write_file_durably
 from blockfed.storage.records import has_record, read_record, write_record
 from blockfed.transport.tls import Credentials
@@ -46,8 +47,9 @@ class _SignatureList(Record):
 
 
 class CodeStore:
-    def __init__(self, site_directory: Path, study: str = DEFAULT_STUDY_NAME) -> None:
-        self.site_directory = site_directory.absolute()
+    def __init__(self, site_directory: Path, study: str | None = None) -> None:
+        paths = SiteDirectory(site_directory.absolute(), study)
+        self.site_directory, self.study_path, study = paths.root, paths.study_path, paths.study_name
         peer = Credentials(self.site_directory).peer
         if peer.role is not Role.SITE:
             detail = f"belongs to {peer.role} {peer.name!r}, and not to a site"
@@ -103,6 +105,7 @@ class CodeStore:
 
     def read_approved_bundle(self, digest: Digest) -> Bundle:
         """The only source of code that a job may run."""
+        check_participation(self.study_path)
         if not self.find_approval(digest):
             raise UnapprovedBundleError(f"this site has not approved the bundle {digest}")
         return self.read_bundle(digest)

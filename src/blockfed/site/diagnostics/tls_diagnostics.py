@@ -9,7 +9,7 @@ from urllib.parse import SplitResult
 from cryptography import x509
 
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, Role
 from blockfed.security.authority import is_issued_by
 from blockfed.transport.connections.connector import (
     ProxyError,
@@ -17,11 +17,11 @@ from blockfed.transport.connections.connector import (
     select_proxy,
     wait_for_lookup,
 )
+from blockfed.transport.connections.handover import select_entry
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.tls import (
     SERVER_DOMAIN,
     check_server_certificate,
-    get_server_name,
     parse_subject,
 )
 
@@ -41,7 +41,8 @@ async def fetch_certificate(
     address: Address, gateway: tuple[str, int] | None, proxy: SplitResult | None
 ) -> x509.Certificate:
     """Return the certificate that is presented for `address`, unverified."""
-    host, port = gateway or (address.host, address.port)
+    port, server_name = select_entry(address, Role.SITE)
+    host, port = gateway or (address.host, port)
     proxy = select_proxy(proxy, host, port)
     await wait_for_lookup(host, port, proxy)
     try:
@@ -54,7 +55,7 @@ async def fetch_certificate(
     try:
         async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
             _, writer = await asyncio.open_connection(
-                sock=connection, ssl=context, server_hostname=get_server_name(address)
+                sock=connection, ssl=context, server_hostname=server_name
             )
         content = writer.get_extra_info("ssl_object").getpeercert(binary_form=True)
         writer.transport.abort()

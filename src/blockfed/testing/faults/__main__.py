@@ -21,6 +21,7 @@ from blockfed.testing.faults.catalog import (
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import Plan, RunDirectory
 from blockfed.testing.faults.runner import draw_schedule, run_faults
+from blockfed.testing.faults.second_study import STUDY_NAME
 from blockfed.testing.history import Probe
 from blockfed.testing.history.events import Fault, LatestRead
 from blockfed.testing.record import read_events
@@ -69,6 +70,9 @@ def run_locally(
     regions: Annotated[
         bool, typer.Option(help="Use three distant regions, and add their losses and cut links.")
     ] = False,
+    two_studies: Annotated[
+        bool, typer.Option(help="The same sites also train a further study, which is checked too.")
+    ] = False,
     only: Annotated[list[str] | None, typer.Option(help=", ".join(FAULT_NAMES))] = None,
 ) -> None:
     """Start a local cluster in a new DIRECTORY, inject faults under load, and check the record."""
@@ -77,6 +81,8 @@ def run_locally(
     further_names += REGION_FAULT_TYPES if regions else ()
     if secure_aggregation and (int8 or mixed):
         raise typer.BadParameter("--secure-aggregation excludes --int8 and --mixed")
+    if two_studies and (secure_aggregation or mixed or extended or combined):
+        raise typer.BadParameter("of the other kinds, --two-studies allows only --regions")
     if unknown_names := set(only or ()).difference(
         FAULT_TYPES, EXTENDED_FAULT_TYPES, further_names
     ):
@@ -92,6 +98,7 @@ def run_locally(
     plan = plan.combine_features() if combined else plan
     plan = plan.enable_masking() if secure_aggregation else plan
     plan = plan.add_regions() if regions else plan
+    plan = plan.replace(has_second_study=two_studies)
     names = only or [*FAULT_TYPES, *(EXTENDED_FAULT_TYPES if extended else ()), *further_names]
     run_faults(directory, plan, draw_schedule(seed, faults, names))
     check_record(directory)
@@ -146,7 +153,13 @@ def run_load(
 @app.command("check")
 def check_record(directory: Path) -> None:
     """Check DIRECTORY/record, into which every machine's files have been copied."""
-    run_directory = RunDirectory(directory)
+    run_directories = [RunDirectory(directory)]
+    if run_directories[0].read_plan().has_second_study:
+        run_directories.append(RunDirectory(directory / STUDY_NAME))
+    raise typer.Exit(bool(sum(map(_print_violations, run_directories))))
+
+
+def _print_violations(run_directory: RunDirectory) -> int:
     events = read_events(run_directory.record_directory)
     violations = [str(violation) for violation in run_directory.check_record()]
     if not any(isinstance(event, LatestRead) and event.is_final for event in events):
@@ -154,7 +167,7 @@ def check_record(directory: Path) -> None:
     print("events:", dict(Counter(event.kind for event in events)))
     print("faults:", dict(Counter(event.name for event in events if isinstance(event, Fault))))
     print(*violations, f"{len(violations)} violations", sep="\n")
-    raise typer.Exit(bool(violations))
+    return len(violations)
 
 
 if __name__ == "__main__":

@@ -59,6 +59,7 @@ class Experiment:
         self.random = random.Random(self.plan.seed)
         self.required_version_count = 0  # to be committed while the current fault lasts
         self.extension_count = 0
+        self.second_study: Experiment | None = None  # only its record and its load are its own
         self._reader = RecordReader(run_directory.record_directory, "site-*")
         self._step_reader = RecordReader(run_directory.record_directory, "continuous-*")
         self._observer_reader = RecordReader(run_directory.record_directory, OBSERVER)
@@ -81,7 +82,10 @@ class Experiment:
             self._read_record()
             return sum(t > started_at for t in self._newest_submit_times.values()) >= version_count
 
-        wait_until(has_progressed, f"{version_count} versions with new updates")
+        suffix = f" in study {self.plan.study_name!r}" if self.plan.study_name else ""
+        wait_until(has_progressed, f"{version_count} versions with new updates{suffix}")
+        if self.second_study:
+            self.second_study.wait_for_progress(version_count)
 
     def wait_for_continuous_updates(self) -> None:
         """Wait until each continuous site has committed a new step, and trained on a new version.

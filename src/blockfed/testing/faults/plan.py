@@ -6,6 +6,7 @@ from typing import Self
 
 from safetensors.numpy import save_file
 
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.model.record import Record
 from blockfed.operator.operator import Operator
 from blockfed.site.privacy.policy import POLICY_FILE_NAME, write_default_policy
@@ -49,6 +50,8 @@ class Plan(Record):
     worker_count: int = 4
     workers_per_machine: int = 1
     has_regions: bool = False
+    has_second_study: bool = False  # which the same site directories train at the same time
+    study_name: str | None = None  # set in that study's own plan, one directory below
 
     @property
     def actor_names(self) -> list[str]:
@@ -132,6 +135,11 @@ class RunDirectory:
             region = plan.get_site_region(RESTRICTED_SITE)
             keys = f'allowed_regions = ["{region}"]\nallow_unmasked_sums = true\n'
             path.write_text(keys + path.read_text())
+
+    def get_client_directory(self, site: str) -> Path:
+        if study_name := self.read_plan().study_name:
+            return SiteDirectory(self.path.parent / "sites" / site, study_name).study_path
+        return self.sites_directory / site
 
     def get_stop_path(self, site: str) -> Path:
         """Return the file whose existence asks `site` to finish its update and exit."""

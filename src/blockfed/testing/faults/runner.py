@@ -34,6 +34,7 @@ from blockfed.testing.faults.catalog import (
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment
 from blockfed.testing.faults.load import Load
 from blockfed.testing.faults.plan import MACHINE_REGIONS, REGION_LINKS, Plan, RunDirectory
+from blockfed.testing.faults.second_study import run_second_study
 from blockfed.testing.faults.site import RecordingSite
 from blockfed.testing.history import Violation
 from blockfed.testing.history.events import (
@@ -97,10 +98,13 @@ def run_faults(
                 cluster.set_site_region(site, pid, plan.get_site_region(site))
 
         run_directory.enroll_sites(cluster.operator)
-        with Load(
-            run_directory, plan.actor_names, locate_site if plan.has_regions else None
-        ) as load:
+        on_start = locate_site if plan.has_regions else None
+        with (
+            run_second_study(run_directory, cluster, on_start, sections) as second_study,
+            Load(run_directory, plan.actor_names, on_start) as load,
+        ):
             experiment = Experiment(run_directory, cluster, load)
+            experiment.second_study = second_study
             try:
                 experiment.wait_for_progress(1)
                 experiment.wait_for_continuous_steps()
@@ -111,13 +115,16 @@ def run_faults(
                 _audit_disks(experiment)
                 _fetch_as_unenrolled_site(experiment)
                 load.finish()
+                if second_study:
+                    second_study.load.finish()
                 _read_summaries(experiment)
                 _read_sealed_losses(experiment)
             except TimeoutError as error:
                 experiment.record_failure(str(error))
             _check_exits(experiment)
             _check_logs(experiment)
-    return run_directory.check_record()
+    second_violations = second_study.run_directory.check_record() if second_study else []
+    return [*run_directory.check_record(), *second_violations]
 
 
 def _run_fault(experiment: Experiment, name: str, mode: Mode) -> None:
@@ -152,7 +159,8 @@ def _inject_fault(experiment: Experiment, name: str, mode: Mode) -> Iterator[Non
         workers = frozenset(node.name for node in nodes if node in experiment.cluster.workers)
         event = Fault(actor=OPERATOR, name=name, targets=targets, workers=workers)
         event = event.replace(region_sites=_list_region_sites(experiment, workers))
-        experiment.recorder.append(event, started_at)
+        for study in filter(None, (experiment, experiment.second_study)):
+            study.recorder.append(event, started_at)
     _check_exits(experiment)
 
 

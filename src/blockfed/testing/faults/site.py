@@ -63,7 +63,7 @@ class RecordingSite:
             elif isinstance(event, Retry):
                 self._final_sequences.discard(event.sequence)
         self._kept_version: tuple[Version, Fetch] | None = None
-        self.client = Client(self._directory)
+        self.client = Client(self.run_directory.get_client_directory(self._directory.name))
 
     def __enter__(self) -> Self:
         return self
@@ -77,7 +77,7 @@ class RecordingSite:
 
     def reopen_client(self) -> None:
         self.client.close(persist=False)
-        self.client = Client(self._directory)
+        self.client = Client(self.run_directory.get_client_directory(self._directory.name))
 
     def fetch_version(
         self,

@@ -18,6 +18,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.protocol.errors import ErrorCode, RequestError, RequestTimeoutError
 from blockfed.protocol.rpc import Address, Role
 from blockfed.transport.connections.byte_counts import get_peer_counts
+from blockfed.transport.connections.handover import select_entry
 from blockfed.transport.connections.no_proxy import is_excluded_from_proxy
 from blockfed.transport.connections.resolver import get_resolver, resolve_host
 from blockfed.transport.connections.session_factory import create_session
@@ -30,7 +31,6 @@ from blockfed.transport.sockets import (
 from blockfed.transport.tls import (
     Credentials,
     check_server_certificate,
-    get_server_name,
     parse_subject,
 )
 
@@ -89,13 +89,14 @@ async def open_stream(
     timeout: float,
 ) -> TlsStream:
     """Return a connection whose peer has proved to be `address.node`."""
-    host, port = gateway or (address.host, address.port)
+    port, server_name = select_entry(address, credentials.peer.role)
+    host, port = gateway or (address.host, port)
     label = f"{address} via gateway {host}:{port}" if gateway else str(address)
     if proxy := select_proxy(proxy, host, port):
         label += f" via proxy {proxy.hostname}"
 
     async def start_tls(connection: socket.socket) -> TlsStream:
-        session = create_session(credentials.context, get_server_name(address))
+        session = create_session(credentials.context, server_name)
         if credentials.peer.role is not Role.SITE:
             session.request_priority()
         stream = TlsStream(connection, session, label, timeout)

@@ -60,6 +60,13 @@ class TlsSession:
         assert certificate is not None  # both ends require one
         return certificate
 
+    def get_server_name(self) -> bytes:
+        return self._connection.get_servername() or b""
+
+    def add_client_hello(self, content: bytes) -> None:
+        """For a connection whose first input another process has read."""
+        self._set_input(content)
+
     def receive_ciphertext(self, connection: socket.socket, max_size: int) -> bytes:
         """Read further input. Call this only after the last input ran out."""
         if not (ciphertext := connection.recv(max_size)):

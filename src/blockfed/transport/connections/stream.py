@@ -86,9 +86,12 @@ class TlsStream:
         self._progressed_at = -math.inf
         configure_socket(connection)
 
-    async def accept_handshake(self) -> None:
+    async def receive_client_hello(self) -> bytes:
+        return await self._receive_handshake()
+
+    async def accept_handshake(self, client_hello: bytes = b"") -> None:
         """Perform the server's handshake, at a low priority unless the client asks otherwise."""
-        client_hello = await self._receive_handshake()
+        client_hello = client_hello or await self._receive_handshake()
         has_priority = PRIORITY_PROTOCOL in client_hello
         await self.perform_handshake(PRIORITY_HANDSHAKE_QUEUE if has_priority else HANDSHAKE_QUEUE)
 
@@ -270,12 +273,13 @@ class TlsStream:
         with contextlib.suppress(OSError):
             self._socket.shutdown(direction)
 
-    def close(self) -> None:
+    def close(self, *, is_handed_over: bool = False) -> None:
         if self._socket.fileno() >= 0:
             self._coalescer.reset_watermark()
             self._reader.close()
             self._writer.close()
-            self.shut_down()  # a process that was forked without Python's hooks has a copy
+            if not is_handed_over:
+                self.shut_down()  # a process that was forked without Python's hooks has a copy
             self._socket.close()
 
     def _start_turn(self) -> None:

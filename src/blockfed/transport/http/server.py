@@ -5,7 +5,7 @@ import logging
 import socket
 import time
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager, nullcontext, suppress
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.errors import ConfigurationError
@@ -13,6 +13,11 @@ from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Peer, Router
 from blockfed.transport.connections.byte_counts import get_peer_counts
 from blockfed.transport.connections.cpu_budget import measure_steps
+from blockfed.transport.connections.handover import (
+    find_port_offset,
+    receive_connections,
+    send_connection,
+)
 from blockfed.transport.connections.handshakes import PendingHandshakes
 from blockfed.transport.connections.session import TlsSession
 from blockfed.transport.connections.session_factory import create_session
@@ -51,8 +56,12 @@ async def serve_router(
     host: str,
     port: int,
     file_limit: FileLimit | None = None,
+    port_offset: int = 0,
 ) -> AsyncIterator[int]:
-    """Serve `router` and yield the bound port. Leaving the context cancels running handlers."""
+    """Serve `router` and yield the bound port. Leaving the context cancels running handlers.
+
+    With a `port_offset`, it also serves what the process at `port` minus that hands over.
+    """
     try:
         listener = create_listener(host, port, LISTEN_BACKLOG)
     except OSError as error:
@@ -60,9 +69,16 @@ async def serve_router(
     with listener:
         close_in_forked_children(listener)
         select_congestion_control(listener)
-        server = _Server(router, credentials, listener, file_limit or FileLimit())
+        server = _Server(
+            router, credentials, listener, file_limit or FileLimit(), host, port_offset
+        )
         try:
-            yield listener.getsockname()[1]
+            with (
+                receive_connections(host, port, server.adopt_connection)
+                if port_offset
+                else nullcontext()
+            ):
+                yield listener.getsockname()[1]
         finally:
             await server.stop()
 
@@ -76,7 +92,10 @@ class _Server:
         credentials: Credentials,
         listener: socket.socket,
         file_limit: FileLimit,
+        host: str,
+        port_offset: int,
     ) -> None:
+        self._host, self._port_offset = host, port_offset
         self._router = router
         self._credentials = credentials
         self._listener = listener
@@ -118,16 +137,30 @@ class _Server:
                 self._pause_accepting(ACCEPT_RETRY_SECONDS)
                 return
             host = remove_ipv4_mapping(host)
-            close_in_forked_children(connection)
-            session = create_session(self._credentials.context, server_name=None)
-            stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
-            task = asyncio.create_task(
-                self._serve_connection(stream, session, host, connection.fileno())
-            )
-            self._streams[task] = stream
-            task.add_done_callback(self._close_connection)
-            self._handshakes.add_task(task, host)
+            self._start_connection(connection, host, port)
         self._router.record_backlog()
+
+    def adopt_connection(self, connection: socket.socket, client_hello: bytes) -> None:
+        try:
+            host, port, *_ = connection.getpeername()
+        except (OSError, ValueError):  # the client has reset it
+            connection.close()
+        else:
+            self._start_connection(connection, remove_ipv4_mapping(host), port, client_hello)
+
+    def _start_connection(
+        self, connection: socket.socket, host: str, port: int, client_hello: bytes = b""
+    ) -> None:
+        close_in_forked_children(connection)
+        session = create_session(self._credentials.context, server_name=None)
+        if client_hello:
+            session.add_client_hello(client_hello)
+        stream = TlsStream(connection, session, f"{host}:{port}", STALL_TIMEOUT_SECONDS)
+        serving = self._serve_connection(stream, session, host, connection, client_hello)
+        task = asyncio.create_task(serving)
+        self._streams[task] = stream
+        task.add_done_callback(self._close_connection)
+        self._handshakes.add_task(task, host)
 
     def _close_connection(self, task: asyncio.Task[None]) -> None:
         self._streams.pop(task).close()
@@ -136,12 +169,28 @@ class _Server:
             task.result()
 
     async def _serve_connection(
-        self, stream: TlsStream, session: TlsSession, host: str, descriptor: int
+        self,
+        stream: TlsStream,
+        session: TlsSession,
+        host: str,
+        connection: socket.socket,
+        client_hello: bytes,
     ) -> None:
         task = asyncio.current_task()
         assert task is not None
         try:
-            await self._serve_peer(stream, session, task, descriptor)
+            deadline = self._loop.time() + HANDSHAKE_TIMEOUT_SECONDS
+            async with asyncio.timeout_at(deadline):
+                client_hello = client_hello or await stream.receive_client_hello()
+            if not self._port_offset and (offset := find_port_offset(client_hello)):
+                with suppress(OSError):  # the study's process is down
+                    port = self._listener.getsockname()[1] + offset
+                    send_connection(connection, client_hello, self._host, port)
+                    stream.close(is_handed_over=True)
+                return
+            await self._serve_peer(
+                stream, session, task, connection.fileno(), client_hello, deadline
+            )
         except (RequestError, TimeoutError, ValueError) as error:
             logger.debug("closing the connection from %s: %r", stream.label, error)
         stream.stop_watching()
@@ -151,11 +200,19 @@ class _Server:
                 await stream.discard_input()
 
     async def _serve_peer(
-        self, stream: TlsStream, session: TlsSession, task: asyncio.Task[None], descriptor: int
+        self,
+        stream: TlsStream,
+        session: TlsSession,
+        task: asyncio.Task[None],
+        descriptor: int,
+        client_hello: bytes,
+        deadline: float,
     ) -> None:
         step_seconds: list[float] = []
-        async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
-            await measure_steps(stream.accept_handshake(), step_seconds.append)
+        async with asyncio.timeout_at(deadline):
+            await measure_steps(stream.accept_handshake(client_hello), step_seconds.append)
+        if find_port_offset(session.get_server_name()) not in (None, self._port_offset):
+            raise ValueError("the server name is another study's")  # its ClientHello was split
         peer = identify_caller(session.get_peer_certificate())
         stream.byte_counts = get_peer_counts(peer)
         if peer.is_external:  # this also delays a site that reconnects after each refusal

@@ -24,6 +24,7 @@ async def get_site_activity(context: LeaderContext, _peer: Peer, _request: Empty
         sites=tuple(
             _describe_site(context, site, last_refusals.get(name), alerts.get(name))
             for name, site in sorted(state_store.registry.items())
+            if not site.is_enrollment_only
         ),
         block_modalities={
             name: block.config.modalities

@@ -42,7 +42,7 @@ async def record_adoption(term: LeaderTerm, peer: Peer, request: Adoption) -> Em
     if peer.role is Role.OPERATOR:
         await record_operator_adoption(term, peer, request)
         return Empty()
-    await term.get_enrolled_site(peer)
+    await term.get_enrollment(peer)
     announcement, changes = term.state_store.state.announcement, dict[str, object]()
     if request.authority_generation == announcement.generation:
         changes["authority_generation"] = request.authority_generation
@@ -50,10 +50,7 @@ async def record_adoption(term: LeaderTerm, peer: Peer, request: Adoption) -> Em
         changes["replicas_digest"] = request.replicas_digest
 
     def change_site() -> list[SiteRecord]:
-        site = term.state_store.sites.get(peer.name)
-        return (
-            [site.replace(**changes)] if site and site.credential_id == peer.credential_id else []
-        )
+        return [site.replace(**changes)] if (site := term.find_enrollment(peer)) else []
 
     state_store, action = term.state_store, build_action(peer, "site refresh", **changes)
     await state_store.run_site_request(lambda: state_store.save_sites(change_site, action))

@@ -8,7 +8,7 @@ from blockfed.server.metadata.store import StoreUnavailableError
 
 
 async def merge_charges(term: LeaderTerm, peer: Peer, request: Charges) -> Charges:
-    site = await term.get_enrolled_site(peer)
+    site = await term.get_enrollment(peer)
     try:
         return await term.state_store.merge_charges(site.name, request)
     except StoreUnavailableError as error:

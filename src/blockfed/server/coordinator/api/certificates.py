@@ -67,7 +67,7 @@ async def renew_certificate(
     public_key = _parse_public_key(request)
     new_key_id = compute_key_id(peer.credential_id, public_key)
     if peer.role is Role.SITE:
-        await context.get_enrolled_site(peer)
+        await context.get_enrollment(peer)
     await context.confirm_leadership()
     _update_authority(authority, context)
     action = build_action(
@@ -76,8 +76,8 @@ async def renew_certificate(
     state_store = context.state_store
 
     def change(state: ClusterState) -> ClusterState:
-        site = state_store.sites.get(peer.name)  # a revocation may have overtaken this request
-        if peer.role is Role.SITE and not (site and site.credential_id == peer.credential_id):
+        # A revocation may have overtaken this request.
+        if peer.role is Role.SITE and not context.find_enrollment(peer):
             raise RequestError(ErrorCode.FORBIDDEN, f"site {peer.name!r} is revoked")
         return _replace_key(state, peer, new_key_id)
 

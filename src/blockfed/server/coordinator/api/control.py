@@ -13,6 +13,7 @@ from blockfed.protocol.control import (
 )
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty, Peer
+from blockfed.protocol.study import STUDIES_DIRECTORY_NAME
 from blockfed.protocol.versioning import PROTOCOL_VERSION, Feature
 from blockfed.server.coordinator import records as keys
 from blockfed.server.coordinator.context import LeaderContext
@@ -44,6 +45,8 @@ TRANSIENT_KEY_PREFIXES = (
     keys.EVALUATION_PREFIX,
     keys.INCARNATION_PREFIX,
     keys.TIMING_PREFIX,
+    keys.REVOCATION_COUNT_KEY,
+    f"{STUDIES_DIRECTORY_NAME}/",  # each study has its own backup
 )
 
 

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 from blockfed.model.capacity import find_capacity_fault
 from blockfed.model.codec import Encoding
 from blockfed.model.config import list_modalities
+from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.schema import format_names
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.membership import (
@@ -32,13 +33,19 @@ from blockfed.server.coordinator.state.audit import build_action
 REVOCATION_POLL_SECONDS = 0.05
 INVITATION_FIELDS = {
     *("name", "credential_id", "modalities", "weight_multiplier", "is_read_only", "state"),
-    *("invitation_expires_at", "authority_generation", "replicas_digest"),
+    *("invitation_expires_at", "authority_generation", "replicas_digest", "is_enrollment_only"),
 }
 
 
-async def list_sites(context: LeaderContext, _peer: Peer, _request: Empty) -> Registry:
+def list_visible_sites(context: LeaderContext, peer: Peer) -> tuple[SiteRecord, ...]:
+    """An operator that is limited to some studies does not see the sites of the others."""
+    sites = (site for _, site in sorted(context.state_store.registry.items()))
+    return tuple(site for site in sites if not (site.is_enrollment_only and _is_limited(peer)))
+
+
+async def list_sites(context: LeaderContext, peer: Peer, _request: Empty) -> Registry:
     await context.confirm_leadership()
-    sites = tuple(site for _, site in sorted(context.state_store.registry.items()))
+    sites = list_visible_sites(context, peer)
     return Registry(sites=sites, modalities=tuple(list_modalities(context.layout.schema.blocks)))
 
 
@@ -55,6 +62,9 @@ async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> E
             old_site = sites_by_lowercase.get(requested_site.name.lower())
             site = _build_record(requested_site, old_site)
             _check_permissions(context, site)
+            if site.is_enrollment_only and not state_store.state.studies:
+                detail = f"site {site.name!r} is for a further study, and there is none"
+                raise RequestError(ErrorCode.BAD_REQUEST, detail)
             if old_site is None or old_site.credential_id != site.credential_id:  # else a retry
                 _check_replacement(context, old_site, site)
                 if site.credential_id in used_ids:
@@ -66,15 +76,48 @@ async def add_sites(context: LeaderContext, peer: Peer, request: SiteBatch) -> E
         _check_capacity(context, new_sites)
         return new_sites
 
-    fields = {"name", "modalities", "weight_multiplier", "state", "is_read_only"}
+    fields = {
+        "name",
+        "modalities",
+        "weight_multiplier",
+        "state",
+        "is_read_only",
+        "is_enrollment_only",
+    }
     action = build_action(
         peer, "site add", sites=[s.model_dump(include=fields) for s in request.sites]
     )
     await context.confirm_leadership()
     await state_store.save_sites(select_new_sites, action)
-    if state_store.state.lost_versions:  # the workers serve only the listed credentials
+    if state_store.state.needs_allow_list:  # the workers serve only the listed credentials
         context.request_reconcile()
     return Empty()
+
+
+async def admit_site(context: LeaderContext, peer: Peer) -> None:
+    """Refuse a site that is not on this study's allow list."""
+    state_store = context.state_store
+
+    def is_listed() -> bool:
+        site = state_store.registry.get(peer.name)
+        return site is not None and site.admits_credential(peer.credential_id)
+
+    def list_joined_sites() -> list[SiteRecord]:
+        """Only the default study sees a token's use. The certificate proves it to the others."""
+        site = state_store.registry[peer.name]
+        is_invited = (site.credential_id, site.state) == (peer.credential_id, SiteState.INVITED)
+        return [site.replace(state=SiteState.ENROLLED)] if is_invited else []
+
+    if not is_listed():
+        await context.confirm_leadership()  # a deposed leader does not know the newest sites
+        name = context.federation.study_name or DEFAULT_STUDY_NAME
+        detail = f"site {peer.name!r} is revoked or not enrolled, or not invited to study {name!r}"
+        raise RequestError(ErrorCode.FORBIDDEN, detail)
+    if context.federation.study_name and list_joined_sites():
+        action = build_action(peer, "site join")
+        await state_store.run_site_request(
+            lambda: state_store.save_sites(list_joined_sites, action)
+        )
 
 
 async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -> SiteRecord:
@@ -82,16 +125,23 @@ async def update_site(context: LeaderContext, peer: Peer, request: SiteChange) -
 
     def change_site() -> list[SiteRecord]:
         old_site, state = _get_record(context, request.name), context.state_store.state
+        if old_site.is_enrollment_only and _is_limited(peer):
+            raise _create_unknown_site_error(request.name)
         site = old_site.replace(**changes)
         site = site.record_removals(old_site.modalities, state.latest.number)
         if site.state is SiteState.REVOKED:
             raise RequestError(ErrorCode.BAD_REQUEST, f"site {site.name!r} is revoked")
+        if site.is_enrollment_only:
+            detail = f"site {site.name!r} is not invited to the default study; give --study"
+            raise RequestError(ErrorCode.BAD_REQUEST, detail)
         _check_permissions(context, site)
         _check_capacity(context, [site])
         return [site]
 
     await context.confirm_leadership()
     await context.state_store.save_sites(change_site, build_action(peer, "site update", **changes))
+    if request.is_enrollment_only is not None:
+        context.request_reconcile()
     return context.state_store.registry[request.name]
 
 
@@ -213,7 +263,15 @@ def _build_record(requested_site: SiteRecord, old_site: SiteRecord | None) -> Si
 def _get_record(context: LeaderContext, name: str) -> SiteRecord:
     if site := context.state_store.registry.get(name):
         return site
-    raise RequestError(ErrorCode.NOT_FOUND, f"there is no site {name!r}; see `blockfed site list`")
+    raise _create_unknown_site_error(name)
+
+
+def _create_unknown_site_error(name: str) -> RequestError:
+    return RequestError(ErrorCode.NOT_FOUND, f"there is no site {name!r}; see `blockfed site list`")
+
+
+def _is_limited(peer: Peer) -> bool:
+    return bool(peer.access and peer.access.study_names)
 
 
 def _check_permissions(context: LeaderContext, site: SiteRecord) -> None:

@@ -162,7 +162,10 @@ async def commit_candidate(
         record, votes = candidate.record, await store_candidate(context, candidate)
     if not await context.state_store.commit_version(record, votes, is_still_valid, change_state):
         if is_still_valid():
-            raise RequestError(ErrorCode.NO_QUORUM, "a replica restarted after its vote")
+            detail = "a replica restarted after its vote"
+            if context.state_store.commit_conditions:
+                detail += ", or a revocation has yet to reach this study"
+            raise RequestError(ErrorCode.NO_QUORUM, detail)
         logger.info("round %d reopens for an operator's command", record.manifest.number)
         context.schedule.clear_cutoff()
         return

@@ -1,6 +1,6 @@
-"""Tells the workers who may read chunks, once a registration may have been lost.
+"""Sends the workers the study's allow list, once a valid certificate may lack a right to it.
 
-No revocation lists a certificate whose site or operator a restore has lost.
+No revocation lists a site of another study, nor a site or an operator that a restore has lost.
 """
 
 from collections.abc import Callable
@@ -23,12 +23,14 @@ class ReaderList:
     ) -> tuple[SequenceId | None, tuple[str, ...] | None]:
         """Return `reader_list_id` and `reader_credentials` for a worker with the last `report`."""
         state = self._state_store.state
-        if not state.lost_versions:
+        if not state.needs_allow_list:
             return None, None
         operator_ids = [record.credential_id for record in state.operators.values()]
         if (revision := (self._state_store.registry_revision, operator_ids)) != self._revision:
-            site_ids = (site.credential_id for site in self._state_store.registry.values())
-            self._credential_ids = (*operator_ids, *site_ids)
-            self._revision, self._list_id = revision, self._issue_id()
+            sites = self._state_store.registry.values()
+            ids = (*operator_ids, *(x.credential_id for x in sites if not x.is_enrollment_only))
+            if self._list_id is None or ids != self._credential_ids:
+                self._credential_ids, self._list_id = ids, self._issue_id()
+            self._revision = revision
         is_current = report is not None and report.reader_list_id == self._list_id
         return self._list_id, None if is_current else self._credential_ids

@@ -138,7 +138,7 @@ class StateStore:
         self.registry: dict[str, SiteRecord] = {}  # invited, enrolled and revoked sites
         self.registry_revision = 0  # increases with each change of `registry`
         self.evaluation_history = EvaluationHistory(history, self.registry)
-        self.sites: dict[str, SiteRecord] = {}  # the enrolled ones
+        self.sites: dict[str, SiteRecord] = {}  # the enrolled ones that take part in this study
         self.training_sites: set[str] = set()  # the enrolled ones that may train
         self.site_counts: Counter[str] = Counter()  # by block: the sites that may train it
         self.placements: dict[str, Placement] = {}  # by group name
@@ -153,6 +153,7 @@ class StateStore:
         self.agreements = AgreementTable()
         self.acceptance_times: dict[str, float] = {}  # by site, for the open round's timing
         self.code_archives = CodeArchives(store, leadership, lambda: self.state)
+        self.commit_conditions: dict[str, bytes] = {}  # values that each commit compares, by key
         self._thresholds: tuple[object, object, PublishedThresholds] | None = None
         self._store = store
         self._leadership = leadership
@@ -200,10 +201,13 @@ class StateStore:
         state_store.observations = ObservationTable(values[keys.OBSERVATION_PREFIX])
         state_store.observations.record_version(latest)
         # If another leader had written between those reads, this write would fail.
-        await leadership.write_transaction(Transaction())
+        await leadership.write_transaction(Transaction(puts=state.encode_shared_values()))
         # From here on, no release starts that cannot read the values of this level.
         await state_store.change_state(ClusterState.raise_feature_level, None)
         return state_store
+
+    async def read_value(self, key: str) -> bytes | None:
+        return await self._store.get(key)
 
     async def read_values(self, prefix: str = "") -> dict[str, bytes]:
         return await self._store.get_prefix(prefix)
@@ -419,7 +423,7 @@ class StateStore:
         voided_members = self.updates.members.values() if record.manifest.new_extension else ()
         await self._carry_acceptances(voided_members)
         transaction = Transaction(
-            expected=encode_votes(votes),
+            expected=encode_votes(votes) | self.commit_conditions,
             puts={keys.STATE_KEY: state.encode()},
             deleted_prefixes=[
                 keys.BATCH_PREFIX,
@@ -459,7 +463,7 @@ class StateStore:
         state, puts = self.state, {keys.SITE_PREFIX + site.name: site.encode() for site in sites}
         if revoked := [site.credential_id for site in sites if site.state is SiteState.REVOKED]:
             state = state.replace(revoked_credentials=(*state.revoked_credentials, *revoked))
-            puts[keys.STATE_KEY] = state.encode()
+            puts |= {keys.STATE_KEY: state.encode()} | state.encode_shared_values()
         multipliers = self._build_multiplier_histories(sites)
         puts |= {keys.MULTIPLIER_PREFIX + name: h.encode() for name, h in multipliers.items()}
         await self._write_values(puts, action)
@@ -654,7 +658,8 @@ class StateStore:
         if state != self.state or state.settings.encode() != self.state.settings.encode():
             if action:
                 check_readable(state, action.command)
-            await self._write_values({keys.STATE_KEY: state.encode()}, action)
+            puts = {keys.STATE_KEY: state.encode()} | state.encode_shared_values()
+            await self._write_values(puts, action)
             self.state = state
 
     async def _write_records(
@@ -738,7 +743,7 @@ class StateStore:
             if (old_site := self.sites.pop(site.name, None)) and old_site.may_train:
                 self.training_sites.remove(site.name)
                 self.site_counts.subtract(get_permitted_blocks(old_site.modalities))
-            if site.state is SiteState.ENROLLED:
+            if site.state is SiteState.ENROLLED and not site.is_enrollment_only:
                 self.sites[site.name] = site
                 if site.may_train:
                     self.training_sites.add(site.name)

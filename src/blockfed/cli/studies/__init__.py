@@ -1,0 +1,1 @@
+"""Commands for the life cycle of studies."""

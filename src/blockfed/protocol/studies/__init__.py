@@ -1,0 +1,1 @@
+"""Messages about further studies."""
