@@ -12,53 +12,66 @@ SERVER_RATE = 10e9
 STEP_SECONDS = 0.05
 
 
-def run_burst(window, site_rate, site_count=400, start=0, seconds_to_deadline=600):
+def run_burst(window, site_rate, start=0, seconds_to_deadline=600, congestion_factor=1):
     """Return the duration and the most concurrent uploads, if they share the links evenly."""
-    waiting = [build_upload(f"site-{index}", "report", None) for index in range(site_count)]
-    remaining_bytes, max_count, step_index, reported_rate, received_bytes = {}, 0, 0, 0, 0
+    waiting = [build_upload(f"site-{index}", "report", None) for index in range(400)]
+    remaining_bytes, max_count, step_index, reported_rate, received_bytes = {}, 0, 0, 0, []
     while waiting or remaining_bytes:
         now = start + step_index * STEP_SECONDS
-        if step_index % 20 == 10:  # the workers report once in a second
-            reported_rate, received_bytes = received_bytes, 0
+        if step_index % 5 == 0:  # the mean of the workers' reports
+            reported_rate = sum(received_bytes[-20:])
         window.start_pass(now, seconds_to_deadline, reported_rate, len(waiting))
-        while waiting and window.acquire_slot(waiting[-1], UPLOAD_BYTES, 0, now):
+        while waiting and window.acquire_slot(waiting[-1], UPLOAD_BYTES, now):
             waiting[-1].state = UpdateState.UPLOADING
             remaining_bytes[waiting.pop()] = UPLOAD_BYTES
         max_count, step_index = max(max_count, len(remaining_bytes)), step_index + 1
-        step_bytes = min(site_rate, SERVER_RATE / len(remaining_bytes)) * STEP_SECONDS
+        count = len(remaining_bytes)
+        server_rate = SERVER_RATE * (congestion_factor if count > 100 else 1)
+        step_bytes = min(site_rate, server_rate / count) * STEP_SECONDS
+        received_bytes.append(step_bytes * count)
         for upload in list(remaining_bytes):
-            received_bytes += step_bytes
             remaining_bytes[upload] -= step_bytes
             if remaining_bytes[upload] <= 0:
                 upload.state = UpdateState.COMPLETE
                 del remaining_bytes[upload]
+    for seconds in (0, 1):
+        window.start_pass(now + seconds, 600, 0, 0)
     return step_index * STEP_SECONDS, max_count
 
 
-def test_window_keeps_saturated_links_full_with_half_of_the_uploads():
+@pytest.mark.parametrize("congestion_factor", [1, 0.6])
+@pytest.mark.parametrize("seconds_to_deadline", [600, 10])
+def test_window_stays_small_if_the_workers_limit_the_rate(congestion_factor, seconds_to_deadline):
+    window = AdmissionWindow()
+    run_burst(window, 1e9, congestion_factor=congestion_factor)
+
+    seconds, max_count = run_burst(window, 1e9, 600, seconds_to_deadline, congestion_factor)
+
+    assert seconds < 1.05 * 400 * UPLOAD_BYTES / SERVER_RATE
+    assert max_count <= 1.5 * MIN_SLOT_COUNT
+
+
+@pytest.mark.parametrize("site_rate", [10e6, 20e6, 40e6, 50e6, 60e6, 75e6, 100e6])
+def test_window_grows_if_the_sites_links_limit_the_rate(site_rate):
+    window = AdmissionWindow()
+    unlimited_seconds, _ = run_burst(AdmissionWindow(), site_rate, seconds_to_deadline=0)
+
+    delays = [run_burst(window, site_rate, 600 * i)[0] - unlimited_seconds for i in range(4)]
+
+    assert delays[0] < 5
+    assert max(delays[1:]) < 1
+
+
+def test_window_grows_once_the_sites_links_have_become_slower():
     window = AdmissionWindow()
     run_burst(window, site_rate=1e9)
 
-    seconds, max_count = run_burst(window, site_rate=1e9, start=600)
+    durations = [run_burst(window, 20e6, 600 * index)[0] for index in range(1, 4)]
 
-    assert seconds < 1.05 * 400 * UPLOAD_BYTES / SERVER_RATE
-    assert max_count <= 200
-
-
-@pytest.mark.parametrize("site_rate", [20e6, 40e6, 50e6, 75e6])
-@pytest.mark.parametrize("is_first_burst", [True, False])
-def test_window_grows_while_the_sites_links_limit_the_rate(site_rate, is_first_burst):
-    window = AdmissionWindow()
-    if not is_first_burst:
-        run_burst(window, site_rate)
-    unlimited_seconds, _ = run_burst(AdmissionWindow(), site_rate, seconds_to_deadline=0)
-
-    seconds, _ = run_burst(window, site_rate, start=600)
-
-    assert seconds <= unlimited_seconds + (3.1 if is_first_burst else 0.3)
+    assert durations[-1] < UPLOAD_BYTES / 20e6 + 1
 
 
-def test_no_upload_waits_near_the_deadline():
+def test_unmeasured_window_delays_no_upload_near_the_deadline():
     _, max_count = run_burst(AdmissionWindow(), site_rate=1e9, seconds_to_deadline=30)
 
     assert max_count == 400
@@ -69,7 +82,7 @@ def test_window_also_limits_uploads_that_are_declared_one_by_one():
     for index in range(400):
         upload = build_upload(f"site-{index}", "report", None, state=UpdateState.UPLOADING)
         window.start_pass(index / 1000, 600, 0, waiting_count + 1)
-        waiting_count += not window.acquire_slot(upload, 1, 0, index / 1000)
+        waiting_count += not window.acquire_slot(upload, 1, index / 1000)
 
     assert waiting_count == 400 - MIN_SLOT_COUNT
 
@@ -81,25 +94,28 @@ def test_stalled_uploads_lose_their_slots():
         for index in range(MIN_SLOT_COUNT + 1)
     ]
     window.start_pass(0, 600, 0, waiting_count=200)
-    results = [window.acquire_slot(upload, 1, 0, 0) for upload in uploads]
+    results = [window.acquire_slot(upload, 1, 0) for upload in uploads]
     assert results == [True] * MIN_SLOT_COUNT + [False]
 
     window.start_pass(4, 600, 0, waiting_count=200)
 
-    assert all(window.acquire_slot(upload, 1, 0, 4) for upload in uploads)
+    assert all(window.acquire_slot(upload, 1, 4) for upload in uploads[1:])
 
 
-def test_full_window_delays_no_site_with_a_slow_link():
+@pytest.mark.parametrize(
+    ("rate", "is_urgent"), [(1e5, False), (None, True)], ids=["slow", "urgent"]
+)
+def test_full_window_delays_no_slow_or_urgent_upload(rate, is_urgent):
     layout = build_layout(dict.fromkeys(SITE_COUNTS, 10))
     admission = Admission(
         layout, place_chunks(layout, build_workers(2), SITE_COUNTS, None), SITE_COUNTS
     )
     uploads = [build_upload(f"fast-{index}", "report", None) for index in range(100)]
-    uploads.append(slow_upload := build_upload("slow", "report", 1e5, base_number=1))
+    uploads.append(build_upload("last", "report", rate, base_number=1, is_urgent=is_urgent))
     window = AdmissionWindow()
     window.start_pass(0, 600, 0, waiting_count=200)
 
     selected = admission.select_uploads(uploads, 0, 600, [], window=window)
 
-    assert (len(selected), selected[-1]) == (MIN_SLOT_COUNT + 1, slow_upload)
+    assert (len(selected), selected[-1]) == (MIN_SLOT_COUNT + 1, uploads[-1])
     assert window.is_delaying

@@ -15,7 +15,6 @@ from blockfed.client.fetch import Profile
 from blockfed.client.progress import ProgressCallback
 from blockfed.concurrency import Signal, run_all, run_until_first
 from blockfed.errors import BlockfedError, ConfigurationError
-from blockfed.model.layout import Layout
 from blockfed.model.schema import format_names
 from blockfed.model.thresholds import REMEDIES
 from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
@@ -427,7 +426,7 @@ class UpdateDelivery:
                 if update.entry.matches_layout(profile.layout):
                     update.wait_cause = None
                     return await self._attempt_update(
-                        update, profile.layout, report_progress, wait_until_stored, duty_cycle
+                        update, profile, report_progress, wait_until_stored, duty_cycle
                     )
                 if outcome := await self._query_outcome(update.entry.declaration):
                     return outcome
@@ -505,12 +504,12 @@ class UpdateDelivery:
     async def _attempt_update(
         self,
         update: PendingUpdate,
-        layout: Layout,
+        profile: Profile,
         on_progress: ProgressCallback,
         wait_until_stored: Callable[[], Awaitable[None]],
         duty_cycle: float | None,
     ) -> Outcome:
-        entry = update.entry
+        entry, layout = update.entry, profile.layout
         # The sender's rate counts the bytes of the schema's encoding, and a sample those sent.
         schema_bytes = sum(layout.chunks[i].max_upload_bytes for i in entry.record.checksums)
         sent_bytes, sample = entry.estimate_size(layout), self._selector.sample
@@ -542,6 +541,7 @@ class UpdateDelivery:
             self._egress.is_rate_allowed,
             self._list_dropped_updates,
             update.urgent,
+            profile.feature_level,
         )
         await sender.wait_until_accepted()
         self._selector.sample = get_measured_sample() or self._selector.sample

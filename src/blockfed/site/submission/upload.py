@@ -29,7 +29,7 @@ from blockfed.protocol.sites import (
     UpdateState,
     UploadPlan,
 )
-from blockfed.protocol.versioning import Feature, supports_feature
+from blockfed.protocol.versioning import MIN_PROTOCOL_VERSION, Feature, supports_feature
 from blockfed.transport.leader import CALL_TIMEOUT_FACTOR, Backoff, LeaderClient
 from blockfed.transport.transfers import (
     STALL_CHECK_SECONDS,
@@ -89,6 +89,7 @@ class UpdateSender:
         is_rate_allowed: Callable[[], bool] = lambda: True,
         list_dropped_updates: Callable[[], list[str]] = list,
         urgent: asyncio.Event | None = None,  # set if the acceptance must not wait for a burst
+        feature_level: int = MIN_PROTOCOL_VERSION,  # until a plan has the current one
     ) -> None:
         self.bytes_per_second = bytes_per_second  # an estimate, replaced by a measurement
         self.state = UpdateState.WAITING
@@ -103,7 +104,7 @@ class UpdateSender:
         self._list_dropped_updates = list_dropped_updates
         self._is_declared = False
         self._urgent = urgent
-        self._supports_urgency = False  # known from the first plan
+        self._supports_urgency = supports_feature(feature_level, Feature.URGENT_UPDATES)
         self._build_telemetry = build_telemetry
         self._chunks = layout.get_trainable_chunks(
             source.declaration.example_counts, source.declaration.buffer_only_blocks
@@ -196,9 +197,8 @@ class UpdateSender:
 
     def _may_become_urgent(self, request: SubmitRequest) -> bool:
         """Return whether `request` can wait for a burst, and so may have to be replaced."""
-        is_awaiting_batch = request.completion and UpdateState.ACCEPTED not in request.wait_while
         is_possible = self._supports_urgency and self._urgent and not self._urgent.is_set()
-        return bool(is_awaiting_batch and is_possible)
+        return bool(is_possible) and UpdateState.ACCEPTED not in request.wait_while
 
     async def _wait_until_urgent(self) -> None:
         assert self._urgent

@@ -130,8 +130,10 @@ class Admission:
         last_cohort = math.inf
         is_memory_full = False  # later, smaller uploads must not starve a large one
         is_window_full = False
+        has_urgent_upload = any(demand.upload.is_urgent for demand in self._waiting[False])
         fast_demands = itertools.takewhile(
-            lambda _: not (is_memory_full or is_window_full), self._waiting[False]
+            lambda _: not (is_memory_full or (is_window_full and not has_urgent_upload)),
+            self._waiting[False],
         )
         for demand in heapq.merge(fast_demands, self._waiting[True]):
             if (cohort := demand.priority[0]) > last_cohort:
@@ -164,7 +166,7 @@ class Admission:
                 (size > free_memory + free_disk.clip(max=0)).any()
             )
             if not is_memory_full:
-                if window and not window.acquire_slot(upload, demand.total_bytes, seconds, now):
+                if window and not window.acquire_slot(upload, demand.total_bytes, now):
                     is_window_full = True
                     continue
                 free_memory -= size

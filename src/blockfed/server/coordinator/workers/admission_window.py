@@ -1,7 +1,8 @@
-"""Limits the bytes in flight, so that a burst of uploads completes as a stream. Pure.
+"""Limits the number of concurrent uploads, so that a burst completes as a stream. Pure.
 
-Fewer streams lose fewer packets, and the workers can sum the first uploads beside the others. The
-window must never leave the links idle, so it grows until the ingest rate stays at its maximum.
+Hundreds of streams into one link lose packets, and then wait for TCP's timeouts. Too few leave the
+links idle. So the window doubles as long as that raises the ingest rate, and otherwise returns to
+its previous size. A low rate alone is no reason to grow, because congestion causes it too.
 See journal/upload-pipeline.md.
 """
 
@@ -10,17 +11,19 @@ import math
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 
-MIN_WINDOW_SECONDS = 2.0  # of the highest measured ingest rate
-UPLOAD_DURATION_COUNT = 2  # in the window, so that the last uploads still fill the links
+MIN_SLOT_COUNT = 64
+MIN_RATE_GAIN = 1.3  # of a doubled window; a smaller one may be noise
+FIRST_PROBE_SECONDS = 2  # of a burst, whose connections must open first
+PROBE_SECONDS = 1.25  # until the ingest rate reflects a new size
+RATE_DECAY = 0.9  # of a size's highest rate, with each probe at that size
+MIN_RATE_FRACTION = 0.4  # of that rate; a lower one shows that the sites or workers have changed
+TRIAL_PROBE_COUNT = 32  # after which a larger size is tried again
+MAX_SHORT_UPLOAD_SECONDS = 3  # a burst of shorter ones first tries half the size, at little cost
+# A slow or stalled upload frees its slot after twice the mean duration, within these limits.
+MIN_SLOT_SECONDS, MAX_SLOT_SECONDS = 2.0, 16.0
 MIN_REMAINDER_RATIO = 0.5  # to the slots; fewer waiting uploads could not fill the links later
 ARRIVAL_GAP_SECONDS = 0.2  # without a new upload, after which the waiting ones are the remainder
-MIN_SLOT_COUNT = 64  # also before the first measurement
-SLOT_TIMEOUT_FACTOR = 2  # in window durations, after which a slow or stalled upload frees its slot
-MAX_TRANSFER_SECONDS = 8  # a site whose own link needs longer starts without a slot
-DEADLINE_MARGIN_SECONDS = 30  # closer to the deadline, no upload is delayed
-PROBE_SECONDS = 1  # the interval of the workers' reports
-GROWTH_FACTOR = 2
-MIN_RATE_RATIO = 1.3  # a smaller difference between two rates may be noise
+DEADLINE_MARGIN_SECONDS = 30  # in which only a window that is known to fill the links applies
 
 
 class AdmissionWindow:
@@ -28,67 +31,76 @@ class AdmissionWindow:
 
     def __init__(self) -> None:
         self.is_delaying = False  # the last pass left an upload waiting for a slot
-        self._uploads: dict[PendingUpload, tuple[float, int]] = {}  # the start time and the size
-        self._slot_count = self._slot_bytes = self._waiting_count = 0
-        self._max_rate = 0.0  # in bytes per second
-        self._min_upload_seconds: float | None = None  # the bytes in flight over the rate
-        self._probed_rate = 0.0  # `_max_rate` at the last probe
-        self._probe_at = math.inf
+        self._size = MIN_SLOT_COUNT
+        self._rates: dict[int, float] = {}  # by size, in bytes per second
+        self._slots: dict[PendingUpload, tuple[float, int]] = {}  # the start time and the bytes
+        self._upload_seconds: float = FIRST_PROBE_SECONDS  # the mean, at the last probe
+        self._probe_at = math.inf  # until an upload of this burst has waited
+        self._probe_count = self._waiting_count = 0
         self._arrived_at = -math.inf
-        self._scale = 1.0  # during the current burst
         self._is_enforced = False
-
-    @property
-    def _seconds(self) -> float:
-        return max(MIN_WINDOW_SECONDS, UPLOAD_DURATION_COUNT * (self._min_upload_seconds or 0))
 
     def start_pass(
         self, now: float, seconds_to_deadline: float, rate: float, waiting_count: int
     ) -> None:
         """Free the ended slots, and adapt the window to the workers' ingest `rate` in bytes/s."""
-        self._max_rate = max(self._max_rate, rate)
-        if not self.is_delaying:  # the first report of a burst covers only a part of its interval
-            self._probe_at, self._probed_rate = now + 2 * PROBE_SECONDS, self._max_rate
+        if not self.is_delaying:
+            if self._probe_at < math.inf and not self._slots:
+                self._end_burst()
+            elif self._probe_at < math.inf:  # the rate of a partly used window says nothing
+                self._probe_at = max(self._probe_at, now + PROBE_SECONDS)
+        elif self._probe_at == math.inf:
+            self._probe_at = now + FIRST_PROBE_SECONDS
         elif now >= self._probe_at:
-            self._probe_rate(rate)
-            self._probe_at, self._probed_rate = now + PROBE_SECONDS, self._max_rate
-        self._uploads = {u: s for u, s in self._uploads.items() if u.state is UpdateState.UPLOADING}
-        min_start = now - SLOT_TIMEOUT_FACTOR * min(self._seconds, MAX_TRANSFER_SECONDS)
-        sizes = [size for start, size in self._uploads.values() if start > min_start]
-        self._slot_count, self._slot_bytes = len(sizes), sum(sizes)
-        if not (sizes or self.is_delaying):
-            self._scale = 1
-        self._is_enforced = seconds_to_deadline > DEADLINE_MARGIN_SECONDS
+            self._probe_at = now + PROBE_SECONDS
+            self._adapt_size(rate)
+        min_start = now - min(max(2 * self._upload_seconds, MIN_SLOT_SECONDS), MAX_SLOT_SECONDS)
+        self._slots = {
+            upload: (start, size)
+            for upload, (start, size) in self._slots.items()
+            if upload.state is UpdateState.UPLOADING and start > min_start
+        }
         if waiting_count > self._waiting_count:
             self._arrived_at = now
         self._waiting_count, self.is_delaying = waiting_count, False
+        is_deadline_near = seconds_to_deadline <= DEADLINE_MARGIN_SECONDS
+        self._is_enforced = not is_deadline_near or self._is_sufficient(self._size)
 
-    def acquire_slot(self, upload: PendingUpload, size: int, seconds: float, now: float) -> bool:
-        """Return whether `upload` may start. Its own link needs `seconds` for its `size` bytes."""
-        if self._is_enforced and seconds <= MAX_TRANSFER_SECONDS:
-            if not (self._has_space(size) or self._is_remainder(now)):
-                self.is_delaying = True
-                return False
-            self._uploads[upload] = now, size
-            self._slot_count += 1
-            self._slot_bytes += size
+    def acquire_slot(self, upload: PendingUpload, size_bytes: int, now: float) -> bool:
+        """Return whether `upload` may start."""
+        is_remainder = (
+            self._waiting_count <= MIN_REMAINDER_RATIO * self._size
+            and now >= self._arrived_at + ARRIVAL_GAP_SECONDS
+        )
+        is_exempt = not self._is_enforced or is_remainder or upload.is_urgent
+        if len(self._slots) >= self._size and not is_exempt:
+            self.is_delaying = True
+            return False
+        self._slots[upload] = now, size_bytes
         self._waiting_count -= 1
         return True
 
-    def _has_space(self, size: int) -> bool:
-        return (
-            self._slot_count < MIN_SLOT_COUNT * self._scale
-            or self._slot_bytes + size <= self._seconds * self._probed_rate * self._scale
-        )
+    def _is_sufficient(self, size: int) -> bool:
+        """Return whether twice `size` was tried, and gained too little."""
+        doubled_rate = self._rates.get(2 * size, math.inf)
+        return doubled_rate < MIN_RATE_GAIN * self._rates.get(size, 0)
 
-    def _is_remainder(self, now: float) -> bool:
-        is_small = self._waiting_count <= MIN_REMAINDER_RATIO * self._slot_count
-        return is_small and now >= self._arrived_at + ARRIVAL_GAP_SECONDS
+    def _adapt_size(self, rate: float) -> None:
+        self._probe_count += 1
+        if self._probe_count % TRIAL_PROBE_COUNT == 0:
+            self._rates = {size: r for size, r in self._rates.items() if size <= self._size}
+        if rate < MIN_RATE_FRACTION * self._rates.get(self._size, 0):
+            self._rates.clear()
+        self._rates[self._size] = max(rate, RATE_DECAY * self._rates.get(self._size, 0))
+        if rate and self._slots:
+            self._upload_seconds = sum(size for _, size in self._slots.values()) / rate
+        if self._is_sufficient(self._size // 2):
+            self._size //= 2
+        elif not self._is_sufficient(self._size):
+            self._size *= 2
 
-    def _probe_rate(self, rate: float) -> None:
-        is_rising = rate > MIN_RATE_RATIO * self._probed_rate
-        if is_rising or MIN_RATE_RATIO * rate <= self._max_rate:
-            self._scale *= GROWTH_FACTOR
-        if rate and self._uploads:
-            seconds = sum(size for _, size in self._uploads.values()) / rate
-            self._min_upload_seconds = min(seconds, self._min_upload_seconds or math.inf)
+    def _end_burst(self) -> None:
+        """The smaller size's rate may be that of cold connections, so it is measured again."""
+        self._probe_at = math.inf
+        if self._upload_seconds < MAX_SHORT_UPLOAD_SECONDS:
+            self._size = max(self._size // 2, MIN_SLOT_COUNT)
