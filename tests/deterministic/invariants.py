@@ -9,7 +9,7 @@ import numpy as np
 
 from blockfed.model.record import compute_digest
 from blockfed.protocol.replicas import VOTE
-from blockfed.protocol.workers import FOLD, RECONCILE
+from blockfed.protocol.workers import FINALIZE, FOLD, RECONCILE, VERIFY_STEPS
 from blockfed.server.coordinator.records import (
     BATCH_PREFIX,
     PERSISTED_PREFIX,
@@ -27,6 +27,7 @@ from blockfed.testing.faults.chunk_files import (
 )
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
+from blockfed.testing.history.ternary import list_lost_chunks
 
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _parse_file = functools.lru_cache(1024)(parse_file)
@@ -72,6 +73,7 @@ class Auditor:
         self._last_batch_ids = {}  # by group name, of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         self._backed_up_batch_ids = set()  # those of a fold with a backup
+        self._residual_holders = {}  # by digest: the workers that held it when they replied
         self._damaged_sizes = {}  # by node and path
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
@@ -94,14 +96,15 @@ class Auditor:
     def is_disk_complete(self, node):
         """Return whether `node` durably holds every record, and every retained version's chunks.
 
-        It must also hold each lossy step of a recent version that any replica has, or that one
-        has stored and no injected fault has removed.
+        It must also hold each lossy step of a recent version, and each residual of the latest, that
+        any replica has, or that one has stored and no injected fault has removed.
         """
         files = {replica: self.read_intact_files(replica) for replica in self._cluster.replicas}
         for replica in self.destroyed_digests | self.corrupted_digests:
             self._stored_steps.pop(replica, None)
         known_digests = set().union(*files.values(), *self._stored_steps.values())
-        available_steps = self._list_lossy_steps() & known_digests
+        residuals = self.versions[-1].residual_digests if self.versions else set()
+        available_steps = (self._list_lossy_steps() | residuals) & known_digests
         return self._list_required_digests() | available_steps <= files[node].keys()
 
     def is_disk_minimal(self, node):
@@ -129,6 +132,9 @@ class Auditor:
     def _select_needed_payloads(self, payloads):
         """Also return the digests of what the retained versions need, including chains' bases."""
         kept_digests = self._list_required_digests() | self._list_lossy_steps()
+        kept_digests.update(
+            *(self.versions[n].residual_digests for n in self.state.retained_versions)
+        )
         whole_digests, needed = {payload.digest for payload in payloads}, set()
         while (
             steps := {p for p in payloads if p.result_digest in kept_digests - whole_digests}
@@ -222,6 +228,10 @@ class Auditor:
             self._backed_up_batch_ids.add(message.sequence_id)
         elif step == RECONCILE.path and is_reply:
             self._check_accumulators(callee)
+        elif step in (FINALIZE.path, VERIFY_STEPS.path) and is_reply:
+            for residuals in callee.service._residuals._residuals.values():
+                for residual in residuals.values():
+                    self._residual_holders.setdefault(residual.digest, set()).add(callee)
 
     def _check_accumulators(self, node):
         """A running worker never deletes an accumulator that the store names as a head."""
@@ -314,6 +324,7 @@ class Auditor:
                 min_examples=10**12 * is_frozen,
             )
         holders, contents = [], {}
+        voted_digests = record.chunk_digests | self._audit_residuals(record, parent)
         frozen_digests = self._cluster.federation.layout.schema.frozen_digests
         for node in self._cluster.replicas:
             files = self.read_intact_files(node)
@@ -324,7 +335,7 @@ class Auditor:
             # Until the new process reads the state, its loss equals one just after this commit.
             if not node.has_read_state:
                 digests |= self.destroyed_digests.get(node, set())
-            if digests >= {record.digest, *record.chunk_digests, *frozen_digests}:
+            if digests >= {record.digest, *voted_digests, *frozen_digests}:
                 holders.append(node.name)
         if len(holders) <= len(self._cluster.replicas) // 2:
             self._fail("store", f"P1: version {number} is committed, but only on {holders}")
@@ -336,6 +347,17 @@ class Auditor:
             self._fail("store", f"P1: no disk has a chunk of the retained versions {lost_numbers}")
         else:
             self._record_content(record.manifest, contents)
+
+    def _audit_residuals(self, record, parent):
+        """Return the residuals that the voters need: all but the new ones that two workers hold."""
+        if chunks := list_lost_chunks(self._cluster.federation.layout, record.ledger):
+            number = record.manifest.number
+            self._workload.record(events.ResidualLoss, OPERATOR, number=number, chunks=chunks)
+            if not (self.is_void_justified or self.faulty_regions):
+                self._fail("store", f"P10: version {number} lost residuals with one failed node")
+        new_digests = record.residual_digests - (parent.residual_digests if parent else set())
+        held_digests = {d for d in new_digests if len(self._residual_holders.get(d, ())) > 1}
+        return record.residual_digests - held_digests
 
     def _record_content(self, manifest, contents):
         """Give the history checker the version's values, even if no site ever fetches it."""

@@ -8,7 +8,7 @@ from random import Random
 import pytest
 
 from blockfed.codec.kernels import decode_values, encode_values, view_bytes, view_values
-from blockfed.model.config import EncodingConfig
+from blockfed.model.config import EncodingConfig, EncodingSettings
 from blockfed.model.record import compute_digest
 from blockfed.protocol import replicas, workers
 from blockfed.server.replica import chunk_writer
@@ -66,11 +66,14 @@ def silent_decay(monkeypatch):
     monkeypatch.setattr(Auditor, "_observe_step", exempt_flips)
 
 
-def run_scenario(scenario, download="int8", worker_count=3, seed=0, features=()):
+def run_scenario(
+    scenario, download="int8", worker_count=3, seed=0, features=(), steps=COMMIT_STEPS
+):
     config = draw_config(Random(0))
     probe = config.probe.replace(replica_count=3, encodings=EncodingConfig(download=download))
-    config = replace(config, probe=probe, worker_count=worker_count)
-    return run_schedule(seed, features, COMMIT_STEPS, config=config, scenario=scenario)
+    settings = config.settings.replace(encodings=EncodingSettings(download=download))
+    config = replace(config, probe=probe, settings=settings, worker_count=worker_count)
+    return run_schedule(seed, features, steps, config=config, scenario=scenario)
 
 
 def negate_step(step):

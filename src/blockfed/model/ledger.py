@@ -122,6 +122,8 @@ class Ledger(Record):
     evaluations: Evaluations = Evaluations()  # of earlier versions
     actions: tuple[Action, ...] = ()  # since those of the parent
     previous_action_version: int | None = None  # the last earlier version that has actions
+    # By block: the positions, among its chunks, of those whose residual in the parent was lost.
+    lost_residuals: Annotated[dict[str, tuple[int, ...]], OMIT_IF_EMPTY] = {}
     # Cumulative over all versions, so that the latest ledger is enough to open a round.
     action_count: int = 0
     last_counted_bases: dict[str, int] = {}  # by site

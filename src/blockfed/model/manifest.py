@@ -75,9 +75,14 @@ class StoredChunk(Record):
 
     @property
     def state_digests(self) -> tuple[Digest, ...]:
-        """What the next revision is computed from. Unlike a step, it must never be lost."""
-        digests = (self.digest, *self.optimizer_digests)
+        """What the next revision is computed from."""
+        digests = self.required_digests
         return (*digests, self.residual_digest) if self.residual_digest else digests
+
+    @property
+    def required_digests(self) -> tuple[Digest, ...]:
+        """Unlike a step or a residual, these must never be lost."""
+        return self.digest, *self.optimizer_digests
 
     def list_steps(self, chunk: Chunk) -> tuple[StoredStep, ...]:
         """Return `steps`, also for a revision of feature level 1."""

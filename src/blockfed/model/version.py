@@ -70,9 +70,14 @@ class VersionRecord(Record):
     def chunk_digests(self) -> frozenset[Digest]:
         """The digests of every chunk that a replica must store for this version."""
         entries = self.manifest.blocks.values()
-        return frozenset(
-            digest for entry in entries for chunk in entry.chunks for digest in chunk.state_digests
-        )
+        return frozenset(d for entry in entries for c in entry.chunks for d in c.required_digests)
+
+    @cached_property
+    def residual_digests(self) -> frozenset[Digest]:
+        """The other digests of its state. The replicas may receive them after the commit."""
+        chunks = (chunk for entry in self.manifest.blocks.values() for chunk in entry.chunks)
+        digests = frozenset(chunk.residual_digest for chunk in chunks if chunk.residual_digest)
+        return digests - self.chunk_digests if digests else digests
 
     def release_large_ledger(self) -> bool:
         """Discard a decoded ledger whose reports take megabytes, and return whether it had one."""

@@ -7,7 +7,7 @@ from pydantic import Field
 
 from blockfed.model.capacity import MAX_RECORD_BYTES
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Name, PositiveCount, Record
+from blockfed.model.record import OMIT_IF_EMPTY, OMIT_IF_NONE, Digest, Name, PositiveCount, Record
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import ChunkIndexes, Routing, SequenceId
@@ -27,6 +27,8 @@ class VoteRequest(Record):
     # With `Feature.VERIFIED_STEPS`: the chunks whose digest a second worker rebuilds from their
     # last step. The coordinator counts the vote only if that has succeeded for all of them.
     verified_indexes: Annotated[tuple[int, ...], OMIT_IF_EMPTY] = ()
+    # With `Feature.LATE_RESIDUALS`: those whose residual that worker holds, so the vote omits it.
+    late_residual_indexes: Annotated[tuple[int, ...], OMIT_IF_EMPTY] = ()
 
     def encode(self) -> bytes:
         """Every replica and every poll get the same message, which may take a second to encode."""
@@ -50,6 +52,23 @@ class CopyResults(Record):
     sequence_id: SequenceId  # of its `Finalize`
     number: int  # of the candidate
     sources: tuple[AccumulatorSource, ...]  # the chunks that a second worker will verify
+
+
+class StoreResiduals(Record):
+    """With `Feature.LATE_RESIDUALS`: copy the residuals of a committed version. It is polled."""
+
+    sequence_id: SequenceId
+    version: VersionId
+    workers: tuple[WorkerInfo, ...]  # those that may hold some
+
+
+class ResidualReport(Record):
+    missing_digests: tuple[Digest, ...]  # the others are synced
+    failed_worker_ids: tuple[str, ...]  # of the workers that did not send all that they hold
+
+
+class ResidualReply(Record):
+    report: ResidualReport | None  # None: still copying; ask again
 
 
 class ChainRequest(Record):
@@ -138,6 +157,13 @@ _REPLICAS = {Role.REPLICA}
 VOTE = Call("/v1/replica/vote", _REPLICAS, VoteRequest, Vote, max_request_bytes=MAX_RECORD_BYTES)
 COPY_RESULTS = Call(
     "/v1/replica/copy-results", _REPLICAS, CopyResults, Empty, max_request_bytes=MAX_RECORD_BYTES
+)
+STORE_RESIDUALS = Call(
+    "/v1/replica/store-residuals",
+    _REPLICAS,
+    StoreResiduals,
+    ResidualReply,
+    max_request_bytes=MAX_RECORD_BYTES,
 )
 READ_CHAIN = Call("/v1/replica/chain", _REPLICAS, ChainRequest, Chain)
 LIST_ANCESTORS = Call("/v1/replica/ancestors", _REPLICAS, ChainRequest, AncestorList)

@@ -33,6 +33,7 @@ class Feature(Enum):
     TRAFFIC_REPORTS = (6, "the record of timing and traffic")
     HOME_WORKERS = (6, "a site's calls through its home worker")
     STUDIES = (6, "a further study")
+    LATE_RESIDUALS = (6, "the copy of ternary residuals after the commit")
 
     def __init__(self, level: int, description: str) -> None:
         self.level = level

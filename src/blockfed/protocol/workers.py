@@ -245,6 +245,8 @@ class Finalize(ShardCommand):
     remote_sums: Annotated[tuple[RemoteSums, ...], OMIT_IF_EMPTY] = ()
     # With `Feature.VERIFIED_STEPS`: the last vote failed, so no cached result or input is trusted.
     is_retry: Annotated[bool, OMIT_IF_EMPTY] = False
+    # With `Feature.LATE_RESIDUALS`: the candidate's, under which the worker holds its residuals.
+    number: Annotated[int | None, OMIT_IF_NONE] = None
 
 
 class FinalizeReply(Record):
@@ -273,6 +275,7 @@ class NewStep(NamedTuple):
     owner_index: int
     step: StoredStep
     digest: Digest  # of its result
+    residual_digest: Digest | None  # with `Feature.LATE_RESIDUALS`: one that the worker must hold
 
 
 class VerifySteps(Command):
@@ -280,6 +283,16 @@ class VerifySteps(Command):
 
     owners: dict[int, Address]  # by `NewStep.owner_index`
     steps: tuple[NewStep, ...]
+    number: int  # of the candidate
+    has_stored_parent: bool  # a majority of the replicas has the residuals of its parent
+
+
+class ReadResiduals(Command):
+    """With `Feature.LATE_RESIDUALS`. The reply has those of `digests` that the worker holds."""
+
+    number: int  # of their version
+    digests: tuple[Digest, ...]
+    includes_copies: bool  # of the residuals that other workers computed
 
 
 class Distribute(ShardCommand):
@@ -335,6 +348,9 @@ PROBE_PEER = Call("/v1/worker/probe-peer", {Role.REPLICA}, ProbePeer, ProbeResul
 # Served by workers, for replicas.
 READ_RESULTS = Download(
     "/v1/results/get", {Role.REPLICA}, ReadResults, max_request_bytes=MAX_RECORD_BYTES
+)
+READ_RESIDUALS = Download(
+    "/v1/residuals/get", {Role.REPLICA}, ReadResiduals, max_request_bytes=MAX_RECORD_BYTES
 )
 # Served by workers, for other workers.
 PING_WORKER = Call("/v1/probes/ping", {Role.WORKER}, Empty, Empty)

@@ -1,17 +1,21 @@
 """Copies a running cluster to a directory."""
 
 import asyncio
+import contextlib
 import logging
 import os
+import time
 from pathlib import Path
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
 from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.record import Digest
+from blockfed.model.version import VersionRecord
 from blockfed.operator.audit import BrokenChainError
 from blockfed.operator.operator import Operator
 from blockfed.protocol.control import GET_SNAPSHOT, Snapshot
+from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rpc import Empty
 from blockfed.server.cluster.backup_directory import (
     EARLIER_BACKUPS_FILE_NAME,
@@ -34,9 +38,12 @@ from blockfed.server.replica.chunk_store import DiskCheck
 from blockfed.server.replica.record_store import UNKNOWN_DIGEST
 from blockfed.storage.files import create_directory, write_file_durably
 from blockfed.storage.records import read_record, write_record
+from blockfed.transport.download import StoreChunk
 
 MARKER_FILE_NAME = "blockfed-backup"  # without it, no file in the directory is ever deleted
 DEFAULT_KEPT_BACKUP_COUNT = 30
+RESIDUAL_TIMEOUT_SECONDS = 30  # without progress
+RESIDUAL_POLL_SECONDS = 0.5
 
 logger = logging.getLogger(__name__)
 
@@ -108,7 +115,8 @@ def _replace_snapshot(
     write_snapshot(backup.path, snapshot)
     versions = backup.list_versions()
     records = (backup.records.read_record(versions[n]) for n in numbers | earlier_backups.numbers)
-    backup.chunks.remove_except(frozen_digests.union(*(r.chunk_digests for r in records if r)))
+    digests = (record.chunk_digests | record.residual_digests for record in records if record)
+    backup.chunks.remove_except(frozen_digests.union(*digests))
 
 
 def _read_saved_state(backup: VersionDirectory) -> ClusterState | None:
@@ -133,7 +141,7 @@ def _copy_cluster(
     """Store every record up to the latest version of `snapshot`, and the chunks of `numbers`."""
     state, backup = ClusterState.decode(snapshot.values[STATE_KEY]), VersionDirectory(directory)
     _prepare_directory(operator, backup, state.latest, timeout)
-    records = filter(None, (operator.find_record(number, timeout) for number in numbers))
+    records = list(filter(None, (operator.find_record(number, timeout) for number in numbers)))
     digests = frozen_digests.union(*(record.chunk_digests for record in records))
 
     async def store_chunk(digest: Digest, payload: memoryview) -> None:
@@ -143,8 +151,31 @@ def _copy_cluster(
     operator.download_chunks(
         [d for d in digests if backup.chunks.read_chunk(d, check) is None], store_chunk, timeout
     )
+    for record in records:
+        if record.id == state.latest:  # only its residuals can enter a later version
+            _copy_residuals(operator, backup, record, store_chunk)
     backup.chunks.sync_chunks()
     _copy_records(operator, backup, state.latest, timeout)
+
+
+def _copy_residuals(
+    operator: Operator, backup: VersionDirectory, record: VersionRecord, store: StoreChunk
+) -> None:
+    """Wait for the residuals that the replicas are still copying, and omit the lost ones."""
+    check = DiskCheck()
+    missing = [d for d in record.residual_digests if backup.chunks.read_chunk(d, check) is None]
+    deadline = time.monotonic() + RESIDUAL_TIMEOUT_SECONDS
+    while missing and time.monotonic() < deadline:
+        with contextlib.suppress(RequestError):
+            operator.download_chunks(missing, store, 0)
+        if len(remaining := backup.chunks.list_missing_digests(missing)) < len(missing):
+            deadline = time.monotonic() + RESIDUAL_TIMEOUT_SECONDS
+        else:
+            time.sleep(RESIDUAL_POLL_SECONDS)
+        missing = remaining
+    if missing:
+        message = "no replica has %d ternary residuals of version %d, nor does the backup"
+        logger.warning(message, len(missing), record.manifest.number)
 
 
 def _prepare_directory(

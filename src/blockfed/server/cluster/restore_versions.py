@@ -114,7 +114,11 @@ class VersionCopy:
         version = self._complete_versions.get(number)
         if version is None or (record := self._source.read_record(version)) is None:
             return False
-        return self._copy_digests(record.chunk_digests)
+        if not self._copy_digests(record.chunk_digests):
+            return False
+        for digest in record.residual_digests:  # the next round records the loss of the others
+            self._copy_digests(frozenset([digest]))
+        return True
 
     def _copy_digests(self, digests: frozenset[Digest]) -> bool:
         for digest in digests - self._copied_digests:

@@ -32,7 +32,7 @@ from blockfed.server.coordinator.state.masking_hints import MaskingHints
 from blockfed.server.coordinator.state.persisted import HolderIds, PersistenceTracker
 from blockfed.server.coordinator.state.reader_list import ReaderList
 from blockfed.server.coordinator.state.state_store import StateStore
-from blockfed.server.coordinator.state.votes import VoteMonitor
+from blockfed.server.coordinator.state.votes import ResidualStatus, VoteMonitor
 from blockfed.server.coordinator.term import LeaderTerm
 from blockfed.server.coordinator.workers import group_choice
 from blockfed.server.coordinator.workers.group import (
@@ -99,6 +99,7 @@ class LeaderContext(LeaderTerm):
         self.latest_timing: RoundTiming | None = None
         self.server_limits: dict[str, bool] = {}  # by site: whether they slowed its last upload
         self.vote_monitor = VoteMonitor()
+        self.residual_status = ResidualStatus()
         self.lease_writer = LeaseWriter(state_store)
         self.schedule = self.build_schedule()
         self.rollback_number: int | None = None  # a rollback that an operator requested

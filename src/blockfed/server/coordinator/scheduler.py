@@ -30,6 +30,7 @@ from blockfed.server.coordinator.rounds.extension import commit_extension
 from blockfed.server.coordinator.rounds.prefetch import CandidatePrefetcher
 from blockfed.server.coordinator.rounds.reachability import monitor_silent_groups
 from blockfed.server.coordinator.rounds.reduction import Reducer
+from blockfed.server.coordinator.rounds.residuals import store_residuals
 from blockfed.server.coordinator.rules.acceptances import Acceptance
 from blockfed.server.coordinator.rules.optimizer_resets import list_reset_blocks
 from blockfed.server.coordinator.rules.seal import RoundSnapshot, seal_round
@@ -72,6 +73,7 @@ class RoundScheduler:
                 run_replays(context),
                 monitor_failed_replays(context),
                 run_repairs(context),
+                store_residuals(context),
                 self._maintain_regions(),
                 monitor_silent_groups(context),
                 *context.aggregation.list_control_loops(),

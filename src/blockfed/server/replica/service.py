@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import secrets
 import shutil
 from collections.abc import AsyncIterator, Iterator, Sequence
@@ -14,6 +15,7 @@ from typing import NoReturn
 from blockfed.codec.steps import recompute_step
 from blockfed.concurrency import Signal, cancel_tasks, get_monotonic_time, run_until_first
 from blockfed.model.manifest import VersionId
+from blockfed.model.record import Digest
 from blockfed.protocol import replicas as endpoints
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import (
@@ -46,6 +48,7 @@ from blockfed.server.replica.readers import ReaderRegistry
 from blockfed.server.replica.record_store import RecordStore
 from blockfed.server.replica.recovery import add_recovery_routes, report_attestation
 from blockfed.server.replica.relay import add_relay_routes
+from blockfed.server.replica.residual_copy import ResidualCopier
 from blockfed.server.replica.retained_versions import RetentionRecorder
 from blockfed.server.replica.version_store import VersionStore
 from blockfed.storage.disk_monitor import DiskMonitor
@@ -120,6 +123,9 @@ class Replica:
         self._version_store = VersionStore(
             federation.layout, self._chunks, records, self.history, downloader
         )
+        self._residuals = ResidualCopier(
+            self._chunks, network, downloader, self._wait_for_residual_digests, self._wait_for_vote
+        )
         self._frozen_base = FrozenBaseStore(federation.layout.schema, self._chunks, downloader)
         self._version_before_read = self.history.highest_version  # which `state` must include
         self._charges = ChargesCopy(data_directory, store)
@@ -150,6 +156,7 @@ class Replica:
         router.record_backlog = prober.record_backlog
         router.add_call(endpoints.VOTE, self._handle_vote_request)
         router.add_call(endpoints.COPY_RESULTS, self._start_result_copy)
+        router.add_call(endpoints.STORE_RESIDUALS, self._residuals.store_residuals)
         router.add_call(endpoints.READ_CHAIN, self._read_chain)
         router.add_call(endpoints.LIST_ANCESTORS, self._list_ancestors)
         router.add_call(endpoints.GET_REPLICA_STATUS, self._get_status)
@@ -175,6 +182,7 @@ class Replica:
         finally:
             await cancel_tasks([self._vote_job.task] if self._vote_job else [])
             await self._version_store.cancel_result_copy()
+            await self._residuals.cancel_jobs(math.inf)
 
     async def _follow_state(self) -> NoReturn:
         """Register this process, and only then read: every commit by an earlier vote is seen."""
@@ -251,6 +259,14 @@ class Replica:
         while self._vote_job and not self._vote_job.task.done():
             await asyncio.wait([self._vote_job.task])
 
+    async def _wait_for_residual_digests(self, version: VersionId) -> frozenset[Digest]:
+        get_digests = partial(self._version_store.get_residual_digests, version)
+        await self._changed.wait_until(lambda: get_digests() is not None, REPAIR_INTERVAL_SECONDS)
+        if (digests := get_digests()) is None:
+            detail = f"{self.name} does not retain version {version.number} yet"
+            raise RequestError(ErrorCode.UNAVAILABLE, detail)
+        return digests
+
     async def _maintain_frozen_base(self) -> NoReturn:
         """Verify and repair it before a vote has to wait for that."""
         await self._changed.wait_until(lambda: self.state is not None)
@@ -284,12 +300,13 @@ class Replica:
         self._alerts.pop("synchronize", None)
         if state:
             await self._check_state_not_outdated(state)
+            await self._residuals.cancel_jobs(state.latest.number)
             await self._charges.copy_charges(state.latest.number)
             await self._retention.record_versions(state.retained_versions)
             vote_job = self._vote_job
             copying_number = vote_job.number if vote_job and not vote_job.task.done() else None
             incomplete_numbers, missing_numbers = await self._version_store.synchronize_versions(
-                state, copying_number
+                state, copying_number, copies_residuals=not self._residuals.is_copying
             )
             # During a long copy, the oldest versions expire and the peers delete them.
             retained_numbers = (self.state or state).retained_versions
@@ -417,6 +434,7 @@ class Replica:
             request.record,
             is_early=request.is_early,
             verified_indexes=request.verified_indexes,
+            late_residual_indexes=request.late_residual_indexes,
         )
         routing = request.region_routings.get(self.region or "", request.routing)
         if routing != request.routing:

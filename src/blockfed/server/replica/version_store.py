@@ -17,7 +17,7 @@ from functools import partial
 
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.model.layout import Layout
-from blockfed.model.manifest import StoredStep
+from blockfed.model.manifest import StoredStep, VersionId
 from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
@@ -61,6 +61,7 @@ class _VersionContent:
     def __init__(self, layout: Layout, record: VersionRecord) -> None:
         layout = layout.select_extensions(record.manifest.extensions)
         self.chunk_digests = record.chunk_digests
+        self.residual_digests = record.residual_digests  # kept if present
         self.large_digests: dict[int, Digest] = {}  # of the large chunks' values, by index
         self.lossy_steps: dict[Digest, int] = {}  # the index of each one's chunk
         self.exact_steps: dict[Digest, tuple[StoredStep, Digest]] = {}  # with its result's digest
@@ -143,6 +144,7 @@ class VersionStore:
         *,
         is_early: bool = False,
         verified_indexes: Iterable[int] = (),
+        late_residual_indexes: Collection[int] = (),
     ) -> None:
         """Pin `record`, in place of an abandoned candidate, and sync all of it to the disk."""
         content = _VersionContent(self._layout, record)
@@ -152,7 +154,13 @@ class VersionStore:
         if routing and bases.version_number == record.manifest.number - 1:
             chains = await asyncio.to_thread(bases.select_unchanged_chains)
         vote = VoteInputs(not is_early, chains, frozenset(verified_indexes), result_copy)
-        await self._copy_chunks(record, record.chunk_digests, routing, vote)
+        digests = record.chunk_digests | record.residual_digests
+        if late_residual_indexes:
+            chunks = record.manifest.index_chunks(self._layout)
+            for index in late_residual_indexes:
+                chunks[index] = chunks[index].replace(residual_digest=None)
+            digests = frozenset(d for stored in chunks.values() for d in stored.state_digests)
+        await self._copy_chunks(record, digests, routing, vote)
         if self._result_copy is result_copy:  # a later vote reads its files back
             self._result_copy = None
         if routing:  # no other replica may have the new steps that rebuilt no chunk here
@@ -170,12 +178,13 @@ class VersionStore:
         return self.stored_version is not None and missing_numbers <= {state.latest.number}
 
     async def synchronize_versions(
-        self, state: ClusterState, skipped_number: int | None
+        self, state: ClusterState, skipped_number: int | None, *, copies_residuals: bool = True
     ) -> tuple[list[int], list[int]]:
         """Delete what `state` does not retain and copy what it does.
 
         Returns the versions that are still incomplete, and those whose record no answering replica
-        has. A vote is copying `skipped_number`.
+        has. A vote is copying `skipped_number`. With `copies_residuals`, the peers are asked for
+        the latest version's residuals.
         """
         await self._history.load_chain(state.latest)
         retained, unreadable_numbers = {}, set[int]()
@@ -222,6 +231,8 @@ class VersionStore:
             await self._copy_steps(
                 dict.fromkeys(self._recent_lossy_steps.intersection(missing_digests))
             )
+            if copies_residuals and (latest := retained.get(state.latest.number)):
+                await self._copy_steps(dict.fromkeys(latest.residual_digests & {*missing_digests}))
         return sorted(incomplete_numbers)[::-1], sorted({*unreadable_numbers, *missing_numbers})
 
     async def compact_versions(self, latest_number: int) -> None:
@@ -252,15 +263,16 @@ class VersionStore:
         It starts after `compact_versions`, whose snapshots replace chains, and skips what this
         round has verified. `wait_for_turn` precedes each batch of reads.
         """
-        if (number := self._compacted_number) is None or number not in self._retained:
+        if (number := self._compacted_number) is None or not (
+            content := self._retained.get(number)
+        ):
             return
         if self._bases.version_number != number:
-            self._bases = VerifiedBases(self._chunks, number, self._retained[number].large_digests)
+            self._bases = VerifiedBases(self._chunks, number, content.large_digests)
             await self.cancel_result_copy()
         bases, check = self._bases, DiskCheck()
-        digests = sorted(
-            itertools.filterfalse(bases.has_digest, self._retained[number].chunk_digests)
-        )
+        digests = [*sorted(content.chunk_digests), *sorted(content.residual_digests)]
+        digests = list(itertools.filterfalse(bases.has_digest, digests))
         batch_size = -(-VERIFICATION_BATCH_BYTES // self._layout.schema.chunk_bytes)
         batch_size = min(batch_size, SMALL_CHUNKS_PER_BATCH)
         starts = iter(range(0, len(digests), batch_size))
@@ -280,6 +292,12 @@ class VersionStore:
         with contextlib.suppress(OSError):
             await asyncio.to_thread(self._chunks.compact_packs, 0)
 
+    def get_residual_digests(self, version: VersionId) -> frozenset[Digest] | None:
+        """Return None unless `version` is retained here, which protects its residuals."""
+        is_committed = self._history.get_digest(version.number) == version.digest
+        content = self._retained.get(version.number) if is_committed else None
+        return content.residual_digests if content else None
+
     def find_exact_step(self, digest: Digest) -> tuple[StoredStep, Digest] | None:
         """Return the step `digest` and the digest of its result, if a stored version lists it."""
         for _, content in sorted((self._candidates | self._retained).items(), reverse=True):
@@ -293,7 +311,7 @@ class VersionStore:
         if (retained, archived_numbers) != (self._retained, self._archived_numbers):
             self._retained, self._archived_numbers = retained, archived_numbers
             steps = (retained[number].lossy_steps for number in retained.keys() - archived_numbers)
-            chunks = (content.chunk_digests for content in retained.values())
+            chunks = (c.chunk_digests | c.residual_digests for c in retained.values())
             self._recent_lossy_steps = set[Digest]().union(*steps)
             self._retained_digests = self._recent_lossy_steps.union(*chunks)
 
@@ -365,13 +383,16 @@ class VersionStore:
             if self._result_copy and self._bases.version_number >= latest_number:
                 kept_digests |= self._result_copy.digests
             for content in self._candidates.values():
-                kept_digests.update(content.chunk_digests, content.lossy_steps)
+                kept_digests.update(
+                    content.chunk_digests, content.residual_digests, content.lossy_steps
+                )
             contents = (*self._retained.values(), *self._candidates.values())
             optional_digests = itertools.chain(
                 self._reservations.copy(),
                 self._repair_bases,
                 set(self._result_copy.digests if self._result_copy else ()),
                 *(content.lossy_steps for content in contents),
+                *(content.residual_digests for content in contents),
             )
             await asyncio.to_thread(self._chunks.remove_except, kept_digests, optional_digests)
 
@@ -394,7 +415,7 @@ class VersionStore:
             del self._pinned_bases[id(copy)]
 
     async def _copy_steps(self, sources: Mapping[Digest, Address | None]) -> None:
-        """Store the available steps or bases among the missing `sources`. None means the peers."""
+        """Store the available payloads among the missing `sources`. None means the peers."""
 
         def select_missing() -> dict[Digest, Address | None]:
             return {d: sources[d] for d in sorted(sources) if not self._chunks.find_chain(d)}

@@ -60,7 +60,9 @@ class ChunkCache:
             if chunks.get(i) == self._chunks.get(i)
         }
         self._chunks = chunks
-        self._state_digests = [d for stored in chunks.values() for d in stored.state_digests]
+        required = (d for stored in chunks.values() for d in stored.required_digests)
+        residuals = filter(None, (stored.residual_digest for stored in chunks.values()))
+        self._state_digests = list(dict.fromkeys([*required, *residuals]))
         digests = [*_list_digests(layout, chunks), *_list_digests(layout, self._successors)]
         self._pinned = {digest: self._get_entry(digest) for digest in digests}
         # About what sites ask of it as the alternate of other workers, and when they are late.
@@ -108,8 +110,11 @@ class ChunkCache:
         return self._get_entry(digest) is not None
 
     def list_missing_digests(self) -> list[Digest]:
-        """Steps are read only on demand, because no replica needs to have them."""
-        return [d for d in dict.fromkeys(self._state_digests) if self._pinned[d] is None]
+        """Steps are read only on demand, because no replica needs to have them.
+
+        Residuals are last, because the replicas may not have them yet.
+        """
+        return [d for d in self._state_digests if self._pinned[d] is None]
 
     async def load_chunks(
         self, digests: Sequence[Digest], *, use_majority: bool = False

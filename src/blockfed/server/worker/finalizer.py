@@ -22,6 +22,7 @@ from blockfed.server.worker.accumulators import Accumulators
 from blockfed.server.worker.aggregators import Aggregator
 from blockfed.server.worker.cache import ChunkCache, DeferredChunk
 from blockfed.server.worker.reduction import reduce_sums
+from blockfed.server.worker.residuals import HeldResidual, HeldResiduals
 from blockfed.server.worker.result_stream import ResultStream
 from blockfed.server.worker.shard import Shard
 
@@ -35,10 +36,17 @@ class _Result(NamedTuple):
 class Finalizer:
     """Keeps the last command's results, so that a commit repeats no work of an early vote."""
 
-    def __init__(self, layout: Layout, accumulators: Accumulators, cache: ChunkCache) -> None:
+    def __init__(
+        self,
+        layout: Layout,
+        accumulators: Accumulators,
+        cache: ChunkCache,
+        residuals: HeldResiduals,
+    ) -> None:
         self._layout = layout
         self._accumulators = accumulators
         self._cache = cache
+        self._residuals = residuals
         self.stream = ResultStream()
         # By chunk index: every input, and the result, which is None if it is not finite.
         self._results: dict[int, tuple[object, _Result | None]] = {}
@@ -98,6 +106,7 @@ class Finalizer:
                 undecodable_blocks.add(chunk.block)
             elif result := results[chunk.index][1]:
                 self._cache.add_pinned_chunks(result.payloads)
+                self._hold_residual(command, chunk.index, result)
                 new_chunks[chunk.index] = result.stored
                 squared_step_norms[chunk.block] += result.squared_step_norm
             else:
@@ -108,6 +117,13 @@ class Finalizer:
             non_finite_blocks=tuple(sorted(non_finite_blocks)),
             undecodable_blocks=tuple(sorted(undecodable_blocks)),
         )
+
+    def _hold_residual(self, command: Finalize, index: int, result: _Result) -> None:
+        if command.number is not None and (digest := result.stored.residual_digest):
+            content = result.payloads[digest]
+            assert isinstance(content, memoryview)
+            residual = HeldResidual(command.sequence_id, digest, content, is_copy=False)
+            self._residuals.add_residual(command.number, index, residual)
 
     def _stream_result(self, command: Finalize, index: int, result: _Result) -> None:
         stored = result.stored

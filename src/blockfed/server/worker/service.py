@@ -31,6 +31,7 @@ from blockfed.server.worker.home import HomeService
 from blockfed.server.worker.persistence import PersistedChunks
 from blockfed.server.worker.persistence_handlers import PersistenceHandlers
 from blockfed.server.worker.probes import IngressMeter, add_probe_routes
+from blockfed.server.worker.residuals import HeldResiduals
 from blockfed.server.worker.shard import Shard
 from blockfed.server.worker.staging import Staging
 from blockfed.server.worker.state import WorkerState
@@ -74,9 +75,10 @@ class Worker:
         self._uploads = UploadHandlers(self._layout, self._state, self.staging)
         self._downloader = ChunkDownloader(network, replicas, self._timeout)
         self._cache = ChunkCache(self._downloader)
-        self._finalizer = Finalizer(self._layout, self._accumulators, self._cache)
+        self._residuals = HeldResiduals()
+        self._finalizer = Finalizer(self._layout, self._accumulators, self._cache, self._residuals)
         self._ingress = IngressMeter()
-        self._verifier = StepVerifier(self._layout, self._downloader)
+        self._verifier = StepVerifier(self._layout, self._downloader, self._residuals)
         self._served_bytes = 0
         self._get_cpu_seconds = get_cpu_seconds
         self._reported_cpu_seconds = 0.0
@@ -107,6 +109,7 @@ class Worker:
         router.add_call(workers.DISTRIBUTE, self._distribute_chunks)
         router.add_call(workers.MEASURE_AGREEMENT, self._uploads.samples.measure_agreement)
         router.add_upload(workers.BACK_UP_ACCUMULATORS, measure_ingress(self._store_backup))
+        router.add_download(workers.READ_RESIDUALS, self._read_residuals)
         router.add_download(workers.READ_RESULTS, self._read_results)
         router.add_download(workers.READ_PARTIAL_SUMS, self._read_partial_sums)
         router.add_download(workers.READ_ACCUMULATORS, self._read_accumulators)
@@ -190,6 +193,7 @@ class Worker:
         if self._state.record_reconcile(command):
             self._home.record_leader(peer.name, command.sequence_id.epoch)
             self._accumulators.remove_obsolete(command)
+            self._residuals.remove_versions_below(command.attestation.claims.version.number)
             self.router.throttle.set_enabled(command.is_closing)
             if command.live_upload_ids is not None:
                 self.staging.remove_uploads(self._state.is_upload_obsolete)
@@ -289,6 +293,10 @@ class Worker:
     def _read_results(self, _: Peer, request: workers.ReadResults) -> AsyncIterator[Frame]:
         self._state.fence_command(request)
         return self._finalizer.stream.stream_frames(request)
+
+    def _read_residuals(self, _: Peer, request: workers.ReadResiduals) -> AsyncIterator[Frame]:
+        self._state.fence_command(request)
+        return self._residuals.stream_frames(request)
 
     async def _verify_steps(self, _: Peer, command: workers.VerifySteps) -> ChunkIndexes:
         self._state.fence_command(command)

@@ -1,7 +1,8 @@
 """Rebuilds the digests of the chunks that other workers have finalized, from their steps.
 
 A worker does this for the shards that it backs up, and keeps a copy of their values as the bases.
-The copies are a cache: a missing one is read from its owner. See journal/commit-path.md.
+The copies are a cache: a missing one is read from its owner. It also holds the ternary residuals
+that the vote omits. See journal/commit-path.md.
 """
 
 import asyncio
@@ -20,6 +21,7 @@ from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import ChunkIndexes
 from blockfed.protocol.workers import NewStep, ShardDigests, VerifySteps
 from blockfed.server.worker.cache import CHUNKS_PER_READ, DeferredChunk
+from blockfed.server.worker.residuals import HeldResidual, HeldResiduals
 from blockfed.transport.download import ChunkDownloader
 
 
@@ -30,9 +32,12 @@ class _Copy(NamedTuple):
 
 
 class StepVerifier:
-    def __init__(self, layout: Layout, downloader: ChunkDownloader) -> None:
+    def __init__(
+        self, layout: Layout, downloader: ChunkDownloader, residuals: HeldResiduals
+    ) -> None:
         self._layout = layout
         self._downloader = downloader
+        self._residuals = residuals
         self._copies: dict[int, _Copy] = {}  # by chunk index
         self._unloaded: list[tuple[Address, dict[int, Digest]]] = []
 
@@ -59,8 +64,32 @@ class StepVerifier:
         steps_by_owner: dict[Address, list[NewStep]] = defaultdict(list)
         for new in command.steps:
             steps_by_owner[command.owners[new.owner_index]].append(new)
-        results = await run_all(self._verify_shard(*item) for item in steps_by_owner.items())
+        if command.has_stored_parent:
+            self._residuals.remove_versions_below(command.number)
+
+        async def copy_shard(owner: Address, steps: Sequence[NewStep]) -> list[int]:
+            invalid_indexes = await self._verify_shard(owner, steps)
+            await self._copy_residuals(command, owner, () if invalid_indexes else steps)
+            return invalid_indexes
+
+        results = await run_all(copy_shard(*item) for item in steps_by_owner.items())
         return ChunkIndexes(chunk_indexes=tuple(sorted(i for part in results for i in part)))
+
+    async def _copy_residuals(
+        self, command: VerifySteps, owner: Address, steps: Sequence[NewStep]
+    ) -> None:
+        indexes_by_digest: dict[Digest, list[int]] = defaultdict(list)
+        for new in steps:
+            if new.residual_digest:
+                indexes_by_digest[new.residual_digest].append(new.chunk_index)
+
+        async def hold_residual(digest: Digest, content: memoryview) -> None:
+            residual = HeldResidual(command.sequence_id, digest, content, is_copy=True)
+            for index in indexes_by_digest[digest]:
+                self._residuals.add_residual(command.number, index, residual)
+
+        if sources := dict.fromkeys(indexes_by_digest, owner):
+            await self._downloader.download_chunks(sources, hold_residual, use_replicas=False)
 
     async def _verify_shard(self, owner: Address, steps: Sequence[NewStep]) -> list[int]:
         bases = await self._load_bases(owner, {s.chunk_index: s.step.base_digest for s in steps})

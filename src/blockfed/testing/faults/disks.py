@@ -26,7 +26,7 @@ def list_stored_digests(data_directory: Path, number: int) -> set[str]:
                     digest
                     for entry in Manifest.decode(content).blocks.values()
                     for chunk in entry.chunks
-                    for digest in chunk.state_digests
+                    for digest in chunk.required_digests
                 ):
                     digests.add(compute_digest(content))
     return digests

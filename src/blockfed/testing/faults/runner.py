@@ -42,10 +42,12 @@ from blockfed.testing.history.events import (
     OPERATOR,
     Fault,
     Report,
+    ResidualLoss,
     Scan,
     SealedLoss,
     Summary,
 )
+from blockfed.testing.history.ternary import list_lost_chunks
 from blockfed.testing.record import read_events
 
 # "brief" ends before any timeout, "sustained" outlasts them, and "nested" adds a second fault.
@@ -119,6 +121,7 @@ def run_faults(
                     second_study.load.finish()
                 _read_summaries(experiment)
                 _read_sealed_losses(experiment)
+                _read_residual_losses(experiment)
             except TimeoutError as error:
                 experiment.record_failure(str(error))
             _check_exits(experiment)
@@ -190,6 +193,18 @@ def _scan_for_plaintext(experiment: Experiment) -> None:
         event = Scan(actor=OPERATOR, location=node.name, has_private_marker=False)
         has_update = disks.has_plaintext_update(node.directory, node.pid)
         experiment.recorder.append(event.replace(has_plaintext_update=has_update))
+
+
+def _read_residual_losses(experiment: Experiment) -> None:
+    """Record the ledgers' claims, which the next steps of those chunks must agree with."""
+    if experiment.plan.probe.encodings.download != "ternary":
+        return
+    operator = experiment.cluster.operator
+    layout = operator.fetch_layout(RECOVERY_TIMEOUT_SECONDS)
+    for number in range(1, experiment.get_status().latest.number + 1):
+        ledger = operator.get_record(number, RECOVERY_TIMEOUT_SECONDS).ledger
+        if chunks := list_lost_chunks(layout, ledger):
+            experiment.recorder.append(ResidualLoss(actor=OPERATOR, number=number, chunks=chunks))
 
 
 def _read_sealed_losses(experiment: Experiment) -> None:

@@ -10,7 +10,7 @@ from itertools import pairwise
 import numpy as np
 
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import Submit
+from blockfed.testing.history.events import ResidualLoss, Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
 from blockfed.testing.history.masking import fit_staleness, may_withhold_sum
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE, Probe, SlotContent
@@ -45,7 +45,10 @@ class Contributions:
 def decode_contributions(probe: Probe, history: History) -> Contributions:
     contributions = Contributions()
     residuals: Residuals = defaultdict(Residual)
+    lost_chunks = {event.number: event.chunks for event in history.get_events(ResidualLoss)}
     for number in range(1, history.latest_number + 1):
+        for key in lost_chunks.get(number, ()):  # its step must then lack all of the residual
+            residuals.pop(key, None)
         if number in history.rollbacks:
             contributions.advanced_blocks[number] = set()
             residuals.clear()

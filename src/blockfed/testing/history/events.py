@@ -198,6 +198,14 @@ class SealedLoss(BaseEvent):
     is_from_ledger: bool = False
 
 
+class ResidualLoss(BaseEvent):
+    """The ledger of version `number` states that these chunks lost their parent's residual."""
+
+    kind: Literal["residual_loss"] = "residual_loss"
+    number: int
+    chunks: frozenset[tuple[str, int]]  # each a block, and a position among its parameter chunks
+
+
 class Pause(BaseEvent):
     """For the whole interval the rounds were paused. Only a round that was sealed may commit."""
 
@@ -294,6 +302,7 @@ Event = Annotated[
     | LatestRead
     | Threshold
     | SealedLoss
+    | ResidualLoss
     | Pause
     | Finish
     | Quarantine

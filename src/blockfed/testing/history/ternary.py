@@ -10,6 +10,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.model.codec import GROUP_SIZE
+from blockfed.model.layout import Layout
+from blockfed.model.ledger import Ledger
+from blockfed.model.schema import TensorKind
 
 Array = NDArray[np.float64]
 
@@ -41,6 +44,15 @@ class Residual:
         has_known_sign = magnitudes > error
         expected = is_kept * has_known_sign * np.sign(targets) * (low + high) / 2
         return expected, is_kept * np.where(has_known_sign, (high - low) / 2, high)
+
+
+def list_lost_chunks(layout: Layout, ledger: Ledger) -> frozenset[tuple[str, int]]:
+    """Return `ledger.lost_residuals` as the chunks of a `ResidualLoss`."""
+    return frozenset(
+        (block, sum(c.kind is TensorKind.PARAMETER for c in layout.blocks[block].chunks[:position]))
+        for block, positions in ledger.lost_residuals.items()
+        for position in positions
+    )
 
 
 def _reduce_groups(function: np.ufunc, values: NDArray[Any]) -> Array:

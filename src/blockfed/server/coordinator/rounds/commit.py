@@ -17,8 +17,10 @@ from blockfed.protocol.sites import Routing
 from blockfed.protocol.workers import FinalizeReply
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import ClusterState
+from blockfed.server.coordinator.rounds.residuals import find_lost_residuals
 from blockfed.server.coordinator.rounds.verification import Verification, verify_steps
 from blockfed.server.coordinator.rules.dominant_sites import record_withheld_sums
+from blockfed.server.coordinator.rules.lost_residuals import clear_residuals, locate_residuals
 from blockfed.server.coordinator.rules.optimizer_resets import (
     clear_optimizer_state,
     list_reset_blocks,
@@ -92,6 +94,9 @@ async def build_version_without_updates(
 ) -> VersionRecord:
     parent = context.state_store.round.parent
     ledger = parent.ledger.build_successor(keep_holds=True)
+    if rollback_of is None and (lost := await find_lost_residuals(context, uses_owners=False)):
+        ledger = ledger.replace(lost_residuals=locate_residuals(entries, lost))
+        entries = clear_residuals(entries, ledger.lost_residuals)
     entries = clear_optimizer_state(entries, list_reset_blocks(context.state_store.actions))
     return await _build_record(context, entries, ledger, layout, rollback_of)
 
@@ -116,13 +121,15 @@ async def store_candidate(
 async def _request_votes(
     context: LeaderContext, candidate: Candidate, *, is_early: bool = False
 ) -> dict[str, str]:
+    steps = [new for verification in candidate.verifications for new in verification.steps]
     request = VoteRequest(
         sequence_id=context.issue_sequence_id(),
         record=candidate.record,
         routing=candidate.routing,
         is_early=is_early,
         region_routings=dict(candidate.region_routings),
-        verified_indexes=tuple(s.chunk_index for v in candidate.verifications for s in v.steps),
+        verified_indexes=tuple(new.chunk_index for new in steps),
+        late_residual_indexes=tuple(new.chunk_index for new in steps if new.residual_digest),
     )
     return await collect_votes(context.network, context.replicas, request)
 
@@ -158,8 +165,13 @@ async def commit_candidate(
     candidate can differ from the committed version by one update. See journal/prefetch.md.
     """
     context.set_activity("a majority of the replicas to store the new version")
-    with context.vote_monitor.monitor_vote():
-        record, votes = candidate.record, await store_candidate(context, candidate)
+    try:
+        with context.vote_monitor.monitor_vote():
+            record, votes = candidate.record, await store_candidate(context, candidate)
+    except RequestError:
+        context.vote_monitor.has_failed = True
+        raise
+    context.vote_monitor.has_failed = False
     if not await context.state_store.commit_version(record, votes, is_still_valid, change_state):
         if is_still_valid():
             detail = "a replica restarted after its vote"

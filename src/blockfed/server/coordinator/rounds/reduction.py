@@ -5,6 +5,7 @@ import contextlib
 import logging
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from dataclasses import replace
 from typing import NoReturn
 
 from blockfed.concurrency import run_all, run_until_first
@@ -29,11 +30,14 @@ from blockfed.protocol.workers import (
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.records import BatchRecord
 from blockfed.server.coordinator.rounds.commit import Candidate, build_round_version
+from blockfed.server.coordinator.rounds.residuals import find_lost_residuals, record_holders
 from blockfed.server.coordinator.rounds.verification import (
     Verification,
+    has_late_residuals,
     plan_verifications,
     select_verifier,
 )
+from blockfed.server.coordinator.rules.lost_residuals import locate_residuals
 from blockfed.server.coordinator.rules.reduction import select_roots
 from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
@@ -74,6 +78,8 @@ class Reducer:
     async def finalize_round(self, sealed: RoundSnapshot) -> Candidate:
         """Have the workers compute the new chunks. No group may run a step meanwhile."""
         context = self._context
+        if lost := await find_lost_residuals(context):
+            sealed = replace(sealed, lost_residuals=locate_residuals(sealed.old_entries, lost))
         assignments = {a.group.name: a for a in context.list_assignments()}
         if names := sorted(sealed.round.last_batch_ids.keys() - assignments.keys()):
             raise RequestError(ErrorCode.MISSING_STATE, f"groups {names} have sums, but no workers")
@@ -98,6 +104,7 @@ class Reducer:
             self._finalize_group(name, assignments, sealed, roots) for name in assignments
         )
         record = await build_round_version(context, sealed, [r for part in replies for r in part])
+        record_holders(context, record)
         routing = _build_root_routing(assignments, roots)
         root_ids = frozenset[str]().union(*(a.placement.worker_ids for a in assignments.values()))
         old, new = sealed.index_old_chunks(), record.manifest.index_chunks(context.layout)
@@ -151,6 +158,7 @@ class Reducer:
                 root_indexes=root_indexes if others else None,
                 remote_sums=tuple(sums for sums in remote_sums if sums.sources),
                 is_retry=is_retry,
+                number=sealed.round.number if has_late_residuals(context) else None,
             )
 
         # The workers may all have to read the model from one replica, or over one link.

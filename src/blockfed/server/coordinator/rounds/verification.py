@@ -49,6 +49,12 @@ def select_verifier(context: LeaderContext, placement: Placement, owner: int) ->
     return backup if is_independent or is_single_machine else None
 
 
+def has_late_residuals(context: LeaderContext) -> bool:
+    """With several groups, each needs the residuals anyway, and its replicas read them there."""
+    is_supported = context.state_store.state.supports_feature(Feature.LATE_RESIDUALS)
+    return is_supported and len(context.list_assignments()) == 1
+
+
 def list_verified_shards(
     context: LeaderContext, placement: Placement, verifier: int, chunks: Mapping[int, StoredChunk]
 ) -> tuple[ShardDigests, ...]:
@@ -72,11 +78,13 @@ def plan_verifications(
     for owner, shard in enumerate(placement.shards):
         if (verifier := select_verifier(context, placement, owner)) is None:
             continue
+        has_second_machine = placement.workers[verifier].machine != placement.workers[owner].machine
+        holds_residuals = has_second_machine and has_late_residuals(context)
         for index in shard:
             if (stored := changed_chunks.get(index)) and stored.steps:
-                steps_by_verifier[verifier].append(
-                    NewStep(index, owner, stored.steps[-1], stored.digest)
-                )
+                residual_digest = stored.residual_digest if holds_residuals else None
+                new = NewStep(index, owner, stored.steps[-1], stored.digest, residual_digest)
+                steps_by_verifier[verifier].append(new)
     return [
         Verification(assignment.group, placement.workers[verifier], placement.workers, steps)
         for verifier, steps in steps_by_verifier.items()
@@ -93,12 +101,15 @@ async def verify_steps(
 
 async def _run_verification(context: LeaderContext, verification: Verification) -> bool:
     group, verifier, workers, steps = verification
+    open_round = context.state_store.round
     owners: dict[int, Address] = {s.owner_index: workers[s.owner_index].address for s in steps}
     command = VerifySteps(
         sequence_id=context.issue_sequence_id(),
         worker_id=verifier.worker_id,
         owners=owners,
         steps=tuple(steps),
+        number=open_round.number,
+        has_stored_parent=context.residual_status.stored_digest == open_round.parent.digest,
     )
     size = sum(context.layout.chunks[new.chunk_index].size for new in steps)
     timeout = COMMAND_TIMEOUT_SECONDS + 2 * size / MIN_COMMAND_BYTES_PER_SECOND

@@ -7,7 +7,7 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Self
 
 from blockfed.model.codec import Encoding
@@ -19,6 +19,7 @@ from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.workers import FinalizeReply, Unmasking
 from blockfed.server.coordinator.rules.example_threshold import find_smallest_cohorts
 from blockfed.server.coordinator.rules.guard_samples import record_samples
+from blockfed.server.coordinator.rules.lost_residuals import Positions, clear_residuals
 from blockfed.server.coordinator.rules.optimizer_resets import clear_optimizer_state
 from blockfed.server.coordinator.rules.round import OpenRound
 
@@ -38,11 +39,13 @@ class RoundSnapshot:
     sites: Mapping[str, SiteRecord]  # the enrolled ones
     reset_blocks: Collection[str] = ()  # whose optimizer was replaced in this round
     unmasking: Unmasking | None = None  # set by `release_sums`
+    lost_residuals: Positions = field(default_factory=dict)  # set by `finalize_round`
 
     @property
     def old_entries(self) -> dict[str, BlockEntry]:
-        """What the round's steps start from: the parent, without replaced optimizers' state."""
-        return clear_optimizer_state(self.round.parent.manifest.blocks, self.reset_blocks)
+        """What the round's steps start from: the parent, without replaced or lost state."""
+        entries = clear_optimizer_state(self.round.parent.manifest.blocks, self.reset_blocks)
+        return clear_residuals(entries, self.lost_residuals)
 
     def index_old_chunks(self) -> dict[int, StoredChunk]:
         return {
@@ -117,7 +120,10 @@ class RoundSnapshot:
             name: ledger.blocks[name].replace(hold_reason=HoldReason.FROZEN, consecutive_holds=0)
             for name in self.settings.frozen_blocks
         }
-        ledger = ledger.replace(blocks=ledger.blocks | outlier_health | frozen_health)
+        ledger = ledger.replace(
+            blocks=ledger.blocks | outlier_health | frozen_health,
+            lost_residuals=self.lost_residuals,
+        )
         reports = (self.round.refused_updates | self.round.updates).values()
         return entries, record_samples(ledger, reports, layout, self.settings, self.sites)
 

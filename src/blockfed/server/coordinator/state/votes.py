@@ -3,12 +3,16 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from dataclasses import dataclass, field
 
-from blockfed.concurrency import cancel_tasks, get_monotonic_time
+from blockfed.concurrency import Result, cancel_tasks, get_monotonic_time
+from blockfed.model.record import Digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VOTE, VoteRequest
 from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
@@ -17,6 +21,17 @@ MAX_FAILURE_SECONDS = 12  # of votes that lack an unreachable replica, until the
 
 class UnreachableVoterError(RequestError):
     """No majority voted, and a replica did not answer. Another leader may reach it."""
+
+
+@dataclass
+class ResidualStatus:
+    """What this term knows about the residuals that votes have omitted, by manifest digest."""
+
+    stored_digest: Digest | None = None  # a majority of the replicas has all of that version's
+    # As of the latest commit or the term's start. A follower may reach one that the leader lost.
+    workers: Sequence[WorkerInfo] = ()
+    # The IDs of the assignments whose owners have or can read them, apart from the lost ones.
+    holders: dict[Digest, tuple[list[SequenceId], frozenset[Digest]]] = field(default_factory=dict)
 
 
 class VoteMonitor:
@@ -30,17 +45,13 @@ class VoteMonitor:
         failing_since, self._failing_since = self._failing_since, math.inf
         try:
             yield
-        except RequestError as error:
-            self.has_failed = True
-            if not isinstance(error, UnreachableVoterError):
-                raise
+        except UnreachableVoterError as error:
             self._failing_since = min(failing_since, now := get_monotonic_time())
             if now - self._failing_since > MAX_FAILURE_SECONDS:
                 raise LeadershipLostError(
                     f"{error.detail}; another replica may reach them"
                 ) from None
             raise
-        self.has_failed = False
 
 
 async def collect_votes(
@@ -48,24 +59,35 @@ async def collect_votes(
 ) -> dict[str, str]:
     """Return the incarnation IDs of the first majority, by replica. The others keep copying."""
 
-    async def request_vote(address: Address) -> tuple[str, str]:
+    async def request_vote(address: Address) -> str:
         while True:
             vote = await network.call(address, VOTE, request, CALL_TIMEOUT_SECONDS)
             if vote.incarnation_id:
-                return address.node, vote.incarnation_id
+                return vote.incarnation_id
+
+    return await collect_majority(replicas, request_vote, "voted")
+
+
+async def collect_majority(
+    replicas: Sequence[Address], request: Callable[[Address], Awaitable[Result]], action: str
+) -> dict[str, Result]:
+    """Return the results of the first majority, by replica. `action` describes a success."""
+
+    async def request_result(address: Address) -> tuple[str, Result]:
+        return address.node, await request(address)
 
     majority = len(replicas) // 2 + 1
-    votes: dict[str, str] = {}
+    results: dict[str, Result] = {}
     errors: list[RequestError] = []
-    tasks = [asyncio.create_task(request_vote(address)) for address in replicas]
+    tasks = [asyncio.create_task(request_result(address)) for address in replicas]
     try:
-        for next_vote in asyncio.as_completed(tasks):
+        for next_result in asyncio.as_completed(tasks):
             try:
-                votes.update([await next_vote])
+                results.update([await next_result])
             except RequestError as error:
                 errors.append(error)
-            if len(votes) >= majority:
-                return votes
+            if len(results) >= majority:
+                return results
             if len(replicas) - len(errors) < majority:
                 break
     finally:
@@ -74,4 +96,4 @@ async def collect_votes(
         error.code in (ErrorCode.UNREACHABLE, ErrorCode.CONNECTION_REFUSED) for error in errors
     )
     error_type = UnreachableVoterError if is_unreachable else RequestError
-    raise error_type(ErrorCode.NO_QUORUM, f"no majority voted: {'; '.join(map(str, errors))}")
+    raise error_type(ErrorCode.NO_QUORUM, f"no majority {action}: {'; '.join(map(str, errors))}")
