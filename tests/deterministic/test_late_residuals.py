@@ -73,7 +73,7 @@ def test_one_failure_at_the_commit_loses_no_residual(fault, name):
     assert run_scenario(scenario, "ternary").failures == []
 
 
-def lose_both_holders(lost_chunks):
+def test_loss_of_both_holders_is_recorded_and_costs_only_their_residuals():
     async def scenario(simulation):
         holders = await wait_for_residuals(simulation)
         parent, pair = simulation.auditor.versions[-1], next(iter(holders.values()))
@@ -83,7 +83,6 @@ def lose_both_holders(lost_chunks):
         await simulation.wait_for_progress()
         await simulation.wait_for_progress()
         [lost_residuals] = list_losses(simulation)
-        lost_chunks.update(lost_residuals)
         digests = {
             parent.manifest.blocks[block].chunks[position].residual_digest
             for block, positions in lost_residuals.items()
@@ -92,14 +91,7 @@ def lose_both_holders(lost_chunks):
         assert digests == {digest for digest, nodes in holders.items() if nodes == pair}
         assert len(digests) < len(holders)
 
-    return scenario
-
-
-def test_loss_of_both_holders_is_recorded_and_costs_only_their_residuals():
-    lost_chunks = {}
-
-    assert run_scenario(lose_both_holders(lost_chunks), "ternary", 4).failures == []
-    assert lost_chunks
+    assert run_scenario(scenario, "ternary", 4).failures == []
 
 
 def test_checker_reports_a_loss_that_no_ledger_records(monkeypatch):

@@ -218,6 +218,7 @@ class VersionStore:
             try:
                 if digests := retained[number].chunk_digests.intersection(missing_digests):
                     self._stored_numbers.discard(number)
+                    self._snapshotted_versions.discard((number, True))  # a repair may store steps
                     record = await self._history.read_version(number)
                     await self._copy_chunks(record, digests, None)
                 self._stored_numbers.add(number)
