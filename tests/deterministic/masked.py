@@ -72,7 +72,8 @@ class MaskAuditor:
 
     def _check_frame(self, path, frame):
         """Only a version's chunks may differ from uniform values."""
-        if path not in (sites.READ_CHUNKS.path, workers.READ_RESULTS.path):
+        endpoints = sites.READ_CHUNKS, workers.READ_RESULTS, workers.READ_RESIDUALS
+        if all(path != endpoint.path for endpoint in endpoints):
             values = np.frombuffer(frame.payload, np.uint32)
             self.counts["masked_frames"] += 1
             if len(np.unique(values)) <= MIN_DISTINCT_FRACTION * len(values):

@@ -89,3 +89,31 @@ def test_decayed_base_is_repaired_in_the_next_round(cluster):
     commit_delta(cluster)  # its round may have verified the bases before their decay
 
     assert_version_survives_a_crash(cluster, *commit_delta(cluster))
+
+
+@pytest.mark.parametrize("killed_count", [1, 2])
+def test_residual_is_lost_only_with_both_of_its_workers(cluster, killed_count):
+    stall_path = Path(os.environ["WRONG_STEP_PATH"]).with_suffix(".stalled")
+    cluster.operator.change_settings({"encodings.download": "ternary"}, TIMEOUT)
+    cluster.wait_until_ready()
+    stall_path.touch()
+    record, exact_values = commit_delta(cluster)
+    for node in cluster.replicas:
+        assert record.residual_digests.isdisjoint(list_intact_digests(node.data_directory))
+    for node in cluster.workers[:killed_count]:
+        node.kill()
+    stall_path.unlink()
+    for node in cluster.workers:
+        node.start()
+    cluster.operator.change_settings({"encodings.download": "lossless"}, TIMEOUT)
+
+    record, values_without_residual = commit_delta(cluster)
+
+    is_lost = killed_count == 2
+    assert record.ledger.lost_residuals == ({"trunk": tuple(range(6))} if is_lost else {})
+    np.testing.assert_allclose(
+        cluster.client.fetch_version(timeout=TIMEOUT).tensors["weight"],
+        values_without_residual if is_lost else exact_values + DELTA,
+        0,
+        1e-7,
+    )
