@@ -76,11 +76,11 @@ class BackgroundTransfer:
                 with log_refusal(self._base_number) as refusal:
                     submission = self._write.result.result()
                     self.size_ratios = submission.size_ratios
+                    self._session.client.prepare_fetch()  # the acceptance may be the commit
                     submission.wait_until_accepted()
                     elapsed_seconds = time.monotonic() - started_at
                     self.upload_seconds = elapsed_seconds - submission.batch_wait_seconds
                     self.accepted.set()
-                    self._session.client.prepare_fetch()
                     outcome = wait_for_outcome(submission, None)
                     refusal.is_study_finished = outcome is None
                 # A short update never left the site, so its blocks are kept like held ones.
