@@ -190,6 +190,7 @@ class Cluster:
             node.disk.directory,
             attestation_keys=[b"simulated"],
             region=node.region,
+            open_tunnel=node.network.open_tunnel,
         )
         await node.service.run()
 
@@ -210,6 +211,7 @@ class Cluster:
             node.network,
             node.disk.directory,
             foreign_bytes=self.config.staging_memory_bytes // 4,
+            open_tunnel=node.network.open_tunnel,
         )
         await node.service.run()
 

@@ -73,7 +73,10 @@ class MaskAuditor:
     def _check_frame(self, path, frame):
         """Only a version's chunks may differ from uniform values."""
         endpoints = sites.READ_CHUNKS, workers.READ_RESULTS, workers.READ_RESIDUALS
-        if all(path != endpoint.path for endpoint in endpoints):
+        if path == workers.RECEIVE_PROBE.path:
+            if frame.payload.strip(b"\0"):
+                self._fail("network", "P8: a probe has content")
+        elif all(path != endpoint.path for endpoint in endpoints):
             values = np.frombuffer(frame.payload, np.uint32)
             self.counts["masked_frames"] += 1
             if len(np.unique(values)) <= MIN_DISTINCT_FRACTION * len(values):

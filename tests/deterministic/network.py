@@ -40,6 +40,8 @@ class MessageFaults:
 class Fabric:
     """The links between all nodes."""
 
+    has_tunnels = True
+
     def __init__(self, scheduler):
         self.scheduler = scheduler
         self.layout = None  # set by the cluster
@@ -99,11 +101,14 @@ class Fabric:
 class _Stream:
     """One direction of a connection: an ordered stream of messages, frames and errors."""
 
-    def __init__(self, fabric, source, target):
+    def __init__(self, fabric, source, target, relay=None):
         self.on_arrival = None
         self._fabric = fabric
         self.link = source, target
-        self._latency = fabric.draw_latency() + fabric.get_region_latency(source, target)
+        self.relay = relay
+        self._hops = [(source, relay), (relay, target)] if relay else [self.link]
+        self._latency = fabric.draw_latency()
+        self._latency += sum(fabric.get_region_latency(*hop) for hop in self._hops)
         self._arrival_time = 0.0
         self._items = deque()
         self._waiter = None
@@ -113,9 +118,13 @@ class _Stream:
         if scheduler.draw_chance(fabric.faults.delay):
             delay += scheduler.draw_seconds(0.01, 12)
         delay += fabric.draw_link_delay(*self.link, isinstance(item, Frame) and len(item.payload))
-        if fabric.is_blocked(*self.link):  # TCP retransmits after the partition, or gives up
-            delay += scheduler.random.choice([fabric.blocked_until[self.link], math.inf])
-            delay -= scheduler.now
+        for hop in self._hops:
+            if fabric.is_blocked(*hop):  # TCP retransmits after the partition, or gives up
+                delay += scheduler.random.choice([fabric.blocked_until[hop], math.inf])
+                delay -= scheduler.now
+        if self.relay:
+            delay += max(self.relay.loop.paused_until - scheduler.now, 0)
+            delay += 0 if self.relay.is_running and fabric.has_tunnels else math.inf
         if scheduler.draw_chance(fabric.faults.loss):
             delay = math.inf
         self._arrival_time = max(self._arrival_time, scheduler.now + self._latency + delay)
@@ -168,10 +177,10 @@ class _FrameReader:
 
 
 class _Connection:
-    def __init__(self, fabric, caller, callee, endpoint):
+    def __init__(self, fabric, caller, callee, endpoint, relay=None):
         self.caller, self.callee = caller, callee
-        self.requests = _Stream(fabric, caller, callee)
-        self.replies = _Stream(fabric, callee, caller)
+        self.requests = _Stream(fabric, caller, callee, relay)
+        self.replies = _Stream(fabric, callee, caller, relay)
         self.requests.on_arrival = self._accept
         self._fabric = fabric
         self._scheduler = fabric.scheduler
@@ -224,6 +233,10 @@ class _Connection:
                 observe(self._endpoint.path, sent_frames[-1])
             for observe in self._fabric.transfer_observers:
                 observe(self._endpoint.path, *stream.link, request, sent_frames[-1])
+                if stream.relay:  # whose region must be allowed too, although it reads nothing
+                    observe(
+                        self._endpoint.path, stream.link[0], stream.relay, request, sent_frames[-1]
+                    )
             is_checksummed = not re.search("accumulators|sums", self._endpoint.path)
             if is_checksummed and self._scheduler.draw_chance(self._fabric.faults.corruption):
                 payload[:1] = [payload[0] ^ 1] if payload else [1]
@@ -322,10 +335,14 @@ class _Connection:
 class SimulatedNetwork:
     """The `Network` of one process."""
 
-    def __init__(self, fabric, node):
+    def __init__(self, fabric, node, relay=None):
+        self._relay = relay  # the address of a replica that forwards every connection
         self._fabric = fabric
         self._node = node
         self._loop = node.loop
+
+    def open_tunnel(self, relay):
+        return SimulatedNetwork(self._fabric, self._node, relay)
 
     async def call(self, address, endpoint, request, timeout):
         return await self.upload(address, endpoint, request, None, timeout)
@@ -371,12 +388,13 @@ class SimulatedNetwork:
     def _connect(self, address, endpoint, request):
         fabric, scheduler = self._fabric, self._fabric.scheduler
         ends = self._node, fabric.nodes[address.node]
-        connection = _Connection(fabric, *ends, endpoint)
+        relay = self._relay and fabric.nodes[self._relay.node]
+        connection = _Connection(fabric, *ends, endpoint, relay)
         fabric.connections[connection] = None
         if self._loop.is_dead:  # it crashed during the running callback
             connection.reset()
         connection.send_message(connection.requests, request)
         if not isinstance(endpoint, Upload) and scheduler.draw_chance(fabric.faults.duplication):
-            duplicate = _Connection(fabric, *ends, endpoint)
+            duplicate = _Connection(fabric, *ends, endpoint, relay)
             duplicate.send_message(duplicate.requests, request, scheduler.draw_seconds(1e-3, 12))
         return connection

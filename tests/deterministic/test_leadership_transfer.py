@@ -3,11 +3,15 @@
 import asyncio
 from dataclasses import replace
 
+import pytest
+
 from blockfed.server.metadata.leadership import LEADER_KEY, LeaderRecord
 from tests.deterministic.regions import create_region_config, run_with_regions
 from tests.deterministic.test_group_faults import accept_all_sites, get_context, set_paused
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_region_blame import block_links
+
+pytestmark = pytest.mark.usefixtures("failing_tunnels")
 
 
 def run_with_five_replicas(scenario, is_masked=False):

@@ -13,6 +13,8 @@ from tests.deterministic.test_region_blame import block_links
 from tests.deterministic.test_region_conflicts import list_hold_reasons
 from tests.deterministic.test_voided_resends import run_scenario, wait_for_all_sites
 
+pytestmark = pytest.mark.usefixtures("failing_tunnels")
+
 DURATION_SECONDS = 600  # the default
 
 

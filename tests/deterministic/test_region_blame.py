@@ -2,6 +2,7 @@
 
 import asyncio
 from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -24,6 +25,8 @@ from tests.deterministic.test_persistence import set_paused
 from tests.deterministic.test_region_updates import exit_sites, list_counted_ids, list_sites
 from tests.deterministic.test_regions import run_scenario, select_region
 from tests.deterministic.test_regressions import connect_operator
+
+pytestmark = pytest.mark.usefixtures("failing_tunnels")
 
 SUBGROUP_LOCATIONS = ("us/a", "us/a", "us/b", "us/b", "eu", "eu")
 
@@ -89,8 +92,10 @@ def test_third_region_adds_the_sums_although_its_link_failed_in_an_earlier_round
     assert result.counts["voided_rounds"] == 0
 
 
-def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=(), **options):
-    """Return the sites whose updates become stale while us and eu cannot exchange sums."""
+def list_uncounted_sites(
+    allowed_regions, exiting_region=None, crashing_sites=(), ends=("us", "eu"), **options
+):
+    """Return the sites whose updates become stale while two regions cannot exchange sums."""
     uncounted_sites = []
 
     async def scenario(simulation):
@@ -102,8 +107,8 @@ def list_uncounted_sites(allowed_regions, exiting_region=None, crashing_sites=()
             if site.name in crashing_sites:
                 site.node.crash()
                 programs.append(site)
-        simulation.auditor.faulty_regions.update(("us", "eu"))
-        block_links(simulation, list_workers(simulation, "us"), list_workers(simulation, "eu"))
+        simulation.auditor.faulty_regions.update(ends)
+        block_links(simulation, *(list_workers(simulation, region) for region in ends))
 
         await set_paused(simulation, False)
         for offset in range(create_region_config().settings.rounds.max_staleness + 1):
@@ -234,6 +239,7 @@ def test_third_region_is_retried_after_one_mask_failure(monkeypatch, direction_c
             record_failure(links, reverse_errors[error.node], open_round)
         reverse_errors[error.caller.worker_id] = error
 
+    monkeypatch.setattr(GroupLinks, "_probe_groups", AsyncMock())  # it would avoid the failures
     if direction_count == 2:
         monkeypatch.setattr(GroupLinks, "record_failure", record_both_directions)
 

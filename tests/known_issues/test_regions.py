@@ -16,12 +16,10 @@ from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.updates import submission
 from blockfed.testing import LocalCluster
 from tests.coordinator.test_tensor_residency import seal_updates
-from tests.deterministic import test_mask_outage_links as mask_outage
 from tests.deterministic import test_voided_resends as resends
 from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_accepted_updates import close_round
-from tests.deterministic.test_group_faults import accept_all_sites, list_workers
-from tests.deterministic.test_masked_rounds import get_hold_reasons
+from tests.deterministic.test_group_faults import accept_all_sites
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import set_paused
 from tests.deterministic.test_region_blame import block_links, list_uncounted_sites
@@ -174,16 +172,11 @@ def test_persisted_update_counts_although_its_region_stays_lost():
     assert not uncounted_ids
 
 
-def test_restricted_updates_at_both_ends_of_a_cut_link_count():
-    allowed_regions = {"site-2": ("eu",), "site-3": ("us",)}
+def test_crashed_site_at_a_cut_link_counts_although_its_sum_may_pass_no_relay():
+    allowed_regions = {"site-2": ("eu",), "site-6": ("asia", "eu")}
+    options = {"worker_locations": REGIONS, "crashing_sites": ("site-6",), "ends": ("eu", "asia")}
 
-    assert list_uncounted_sites(allowed_regions, worker_locations=REGIONS) == []
-
-
-def test_crashed_sites_at_the_suspended_end_of_a_cut_link_count():
-    options = {"worker_locations": REGIONS, "crashing_sites": ("site-3", "site-4")}
-
-    assert list_uncounted_sites({"site-2": ("eu",)}, **options) == []
+    assert list_uncounted_sites(allowed_regions, **options) == []
 
 
 def test_restricted_site_that_returns_after_a_failed_commit_counts_at_max_staleness():
@@ -208,54 +201,3 @@ def test_restricted_site_that_returns_after_a_failed_commit_counts_at_max_stalen
     resends.run_scenario(scenario, max_staleness=0, allowed_regions={"site-3": ("us",)})
 
     assert "site-3" in counted_sites
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the outage exceeds the round's duration"
-)
-def test_cut_link_voids_no_region_during_the_third_regions_mask_outage():
-    async def scenario(simulation):
-        number = await accept_all_sites(simulation)
-        us_nodes, *link_ends = (list_workers(simulation, region) for region in REGIONS)
-        simulation.auditor.faulty_regions.update(("eu", "asia"))  # the assertion counts the voids
-        block_links(simulation, us_nodes, simulation.cluster.mask_nodes)
-        block_links(simulation, *link_ends)
-        await set_paused(simulation, False)
-        await asyncio.sleep(70)
-        simulation.cluster.fabric.blocked_until.clear()
-        await wait_for_record(simulation, number)
-
-    result = run_scenario(scenario, is_masked=True, worker_locations=REGIONS)
-
-    assert result.counts["voided_rounds"] == 0
-
-
-def test_restricted_sites_advance_a_block_beside_a_cut_link_and_a_permanent_mask_outage():
-    hold_reasons = []  # of the trunk, in two consecutive rounds
-
-    async def scenario(simulation):
-        versions = simulation.auditor.versions
-        await mask_outage.inject_faults(simulation)
-        await simulation.wait_until(lambda: len(versions) > 3, "two rounds commit", timeout=900)
-        hold_reasons.extend(get_hold_reasons(record).get("trunk") for record in versions[2:4])
-
-    allowed_regions = {"site-1": ("us",), "site-2": ("eu",), "site-6": ("asia",)}
-    mask_outage.run_masked_scenario(scenario, 60, allowed_regions=allowed_regions)
-
-    assert None in hold_reasons
-
-
-def test_cut_link_spares_the_only_region_that_reaches_the_mask_service():
-    commit_counts = []
-
-    async def scenario(simulation):
-        await mask_outage.inject_faults(simulation)
-        block_links(simulation, list_workers(simulation, "eu"), simulation.cluster.mask_nodes)
-        await asyncio.sleep(400)
-        commit_counts.append(len(simulation.auditor.versions) - 2)
-        simulation.cluster.fabric.blocked_until.clear()
-        await wait_for_record(simulation, 2)
-
-    mask_outage.run_masked_scenario(scenario, 10)
-
-    assert commit_counts[0] > 0

@@ -1,7 +1,7 @@
 """For a caller that the leader does not answer: a follower relays, or reports a new leader."""
 
 from blockfed.model.record import Record
-from blockfed.protocol.rpc import Call, Peer, Role
+from blockfed.protocol.rpc import Address, Call, Download, Empty, Peer, Role, Upload
 
 WATCH_POLL_SECONDS = 60
 
@@ -19,6 +19,11 @@ class RelayReply(Record):
     message_json: str
 
 
+class TunnelRequest(Record):
+    tunnel_id: str  # of both directions
+    target: Address
+
+
 class LeaderName(Record):
     node: str
 
@@ -31,5 +36,8 @@ RELAY = Call("/v1/relay", _CALLERS, RelayRequest, RelayReply, accepts_replaced_k
 FORWARD = Call(
     "/v1/replica/forward", {Role.REPLICA}, ForwardedRequest, RelayReply, max_request_bytes=2 << 20
 )
+# From protocol version 6: the two directions of a TCP connection from the replica to the target.
+READ_TUNNEL = Download("/v1/tunnel/get", {Role.REPLICA, Role.WORKER}, TunnelRequest)
+WRITE_TUNNEL = Upload("/v1/tunnel/put", {Role.REPLICA, Role.WORKER}, TunnelRequest, Empty)
 # Returns another leader than the request's, or that one at the poll's end.
 WATCH_LEADER = Call("/v1/leader", _CALLERS, LeaderName, LeaderName, accepts_replaced_key=True)

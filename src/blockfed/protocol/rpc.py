@@ -168,6 +168,10 @@ class GetEndpoint(Endpoint[Empty]):
     """Answers a plain HTTP GET with text, for standard tools such as Prometheus."""
 
 
+# Served by every server, from protocol version 6.
+PING = Call("/v1/ping", {Role.REPLICA, Role.WORKER}, Empty, Empty, is_served_without_quorum=True)
+
+
 class Network(Protocol):
     """The calling side. Every failure is a `RequestError`, and nothing is retried."""
 
@@ -217,6 +221,7 @@ class Router:
         self._limiter = RateLimiter("requests", REQUEST_BURST, REQUESTS_PER_SECOND)
         self.pages: dict[str, tuple[GetEndpoint, Callable[[], bytes]]] = {}
         self.routes: dict[str, tuple[Endpoint[Any], Callable[..., Any]]] = {}
+        self.add_call(PING, _answer_ping)
 
     def add_call(
         self, endpoint: Call[Request, Reply], handler: Callable[[Peer, Request], Awaitable[Reply]]
@@ -276,3 +281,7 @@ class Router:
         """Count expensive work as `unit_count` more requests."""
         if peer.is_external:
             self._limiter.charge_units(peer, unit_count)
+
+
+async def _answer_ping(_peer: Peer, _request: Empty) -> Empty:
+    return Empty()

@@ -131,6 +131,8 @@ class ReadAccumulators(ListAccumulators):
 class AccumulatorSource(Record):
     worker: WorkerInfo
     chunk_indexes: tuple[int, ...]
+    # From `Feature.PEER_PROBES`: the replica through which to connect, because the link is cut.
+    relay_name: Annotated[str | None, OMIT_IF_NONE] = None
 
 
 class ShardDigests(Record):
@@ -353,7 +355,6 @@ READ_RESIDUALS = Download(
     "/v1/residuals/get", {Role.REPLICA}, ReadResiduals, max_request_bytes=MAX_RECORD_BYTES
 )
 # Served by workers, for other workers.
-PING_WORKER = Call("/v1/probes/ping", {Role.WORKER}, Empty, Empty)
 RECEIVE_PROBE = Upload("/v1/probes/put", {Role.WORKER}, Empty, Empty)
 BACK_UP_ACCUMULATORS = Upload("/v1/accumulators/put", {Role.WORKER}, Command, Empty)
 READ_PARTIAL_SUMS = Download(

@@ -44,6 +44,7 @@ from blockfed.transport.http.server import serve_router
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.runtime import tune_process
 from blockfed.transport.tls import Credentials
+from blockfed.transport.tunnel import TunnelNetwork
 
 # Most of them wait for the disk. The default on 2 cores is 6, of which a vote's read-back takes 4.
 DISK_THREAD_COUNT = min(count_cores() + 12, 32)
@@ -121,6 +122,7 @@ async def _serve_replica(
             secrets.attestation_keys,
             supervisor or None,
             config.region,
+            partial(TunnelNetwork, network),
         )
         add_enrollment_routes(replica.router, replica.coordinator, authority, secrets.confirm_trust)
         replica.router.add_call(CONFIRM_RETIREMENT, secrets.confirm_retirement)

@@ -2,6 +2,7 @@
 
 import logging
 from contextlib import AsyncExitStack
+from functools import partial
 from pathlib import Path
 
 from blockfed.concurrency import run_until_first
@@ -26,6 +27,7 @@ from blockfed.storage.records import read_record
 from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.http.server import serve_router
 from blockfed.transport.tls import Credentials
+from blockfed.transport.tunnel import TunnelNetwork
 
 logger = logging.getLogger(__name__)
 
@@ -60,6 +62,7 @@ async def serve_study_replica(
             create_directory(study_directory / nodes.DATA_DIRECTORY_NAME),
             secrets.attestation_keys,
             region=config.region,
+            open_tunnel=partial(TunnelNetwork, network),
         )
         enrollment = EnrollmentFollower(replica, store)
         network.revoked_servers.check_peer = replica.router.check_peer

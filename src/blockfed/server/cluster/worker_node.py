@@ -42,6 +42,7 @@ from blockfed.transport.http.server import serve_router
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.runtime import tune_process
 from blockfed.transport.tls import Credentials
+from blockfed.transport.tunnel import TunnelNetwork
 
 DEFAULT_MEMORY_FRACTION = 0.35  # the rest is for accumulators, chunks and the other roles
 DEFAULT_DISK_FRACTION = 0.4  # of the free space, which a replica may share
@@ -225,6 +226,7 @@ async def _serve_worker(
             data_directory,
             time.process_time,
             foreign_bytes,
+            partial(TunnelNetwork, network),
         )
         worker.machine_memory_bytes = read_memory_bytes()
         network.revoked_servers.check_peer = worker.router.check_peer

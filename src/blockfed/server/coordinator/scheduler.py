@@ -76,6 +76,7 @@ class RoundScheduler:
                 store_residuals(context),
                 self._maintain_regions(),
                 monitor_silent_groups(context),
+                self._reducer.probe_links(),
                 *context.aggregation.list_control_loops(),
             )
         finally:

@@ -74,6 +74,7 @@ from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.leader import Backoff
+from blockfed.transport.rerouting import OpenTunnel, ReroutingNetwork
 
 TERM_START_TIMEOUT_SECONDS = 1
 TERM_START_ATTEMPT_COUNT = 3  # that fail to read etcd, before the other replicas are preferred
@@ -97,6 +98,7 @@ class Coordinator:
         disk: DiskMonitor,
         supervisor: MemberSupervisor | None = None,  # None with an external etcd
         region: str | None = None,
+        open_tunnel: OpenTunnel | None = None,
     ) -> None:
         self.context: LeaderContext | None = None
         # Each is called before a term serves, and returns a loop that runs until the term ends.
@@ -115,7 +117,10 @@ class Coordinator:
         self._name = name
         self._federation = federation
         self._replicas = replicas
-        self._network = network
+        self._network = self._term_network = network
+        if region and open_tunnel:  # the probes must see the direct links
+            tunnels = {relay.node: open_tunnel(relay) for relay in replicas if relay.node != name}
+            self._term_network = ReroutingNetwork(network, tunnels)
         self._store = store
         self._history = history
         self._witnesses = witnesses
@@ -321,7 +326,7 @@ class Coordinator:
         self.context = LeaderContext(
             self._federation,
             self._replicas,
-            self._network,
+            self._term_network,
             leadership,
             state_store,
             self._witnesses,
@@ -338,7 +343,7 @@ class Coordinator:
             guard.detect_loss(),
             self._home.run_term(),
             maintain_feature_level(self.context),
-            *(send_mask_revocations(self._network, state_store, node) for node in mask_nodes),
+            *(send_mask_revocations(self._term_network, state_store, node) for node in mask_nodes),
             state_store.write_observations(),
             state_store.complete_comparisons(),
             measure_agreement(self.context),

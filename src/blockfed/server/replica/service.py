@@ -50,11 +50,14 @@ from blockfed.server.replica.recovery import add_recovery_routes, report_attesta
 from blockfed.server.replica.relay import add_relay_routes
 from blockfed.server.replica.residual_copy import ResidualCopier
 from blockfed.server.replica.retained_versions import RetentionRecorder
+from blockfed.server.replica.tunnel_targets import TunnelTargets
 from blockfed.server.replica.version_store import VersionStore
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.file_limit import FileLimit
+from blockfed.transport.rerouting import OpenTunnel
 from blockfed.transport.server_links import compute_congestion_seconds
+from blockfed.transport.tunnel import add_tunnel_routes
 
 POLL_INTERVAL_SECONDS = 0.25
 VOTE_POLL_SECONDS = 2
@@ -88,6 +91,7 @@ class Replica:
         attestation_keys: Sequence[bytes],
         supervisor: MemberSupervisor | None = None,
         region: str | None = None,
+        open_tunnel: OpenTunnel | None = None,
     ) -> None:
         self.name = name
         self.region = region
@@ -149,6 +153,7 @@ class Replica:
             self.disk,
             supervisor,
             region,
+            open_tunnel,
         )
 
         router.record_request = self.coordinator.replica_prober.record_request
@@ -164,6 +169,7 @@ class Replica:
         add_chunk_route(router, self._read_chunks, readers.is_registered)
         self.coordinator.add_routes(router)
         add_relay_routes(router, network, replicas, self.coordinator.election, prober.record_relay)
+        add_tunnel_routes(router, TunnelTargets(store, federation.mask_nodes).is_allowed)
         add_extension_routes(router, self._chunks, self._version_store)
         add_recovery_routes(router, witnesses, self.coordinator)
         add_maintenance_routes(router, data_directory, self.history, self._verify_chunk)

@@ -6,10 +6,19 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 from blockfed.concurrency import get_monotonic_time
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Empty, Frame, FrameReader, Network, Peer, Reply, Request, Router
+from blockfed.protocol.rpc import (
+    PING,
+    Empty,
+    Frame,
+    FrameReader,
+    Network,
+    Peer,
+    Reply,
+    Request,
+    Router,
+)
 from blockfed.protocol.workers import (
     MIN_PROBE_BYTES,
-    PING_WORKER,
     PROBE_PEER,
     RECEIVE_PROBE,
     Ingress,
@@ -65,9 +74,6 @@ class IngressMeter:
 
 
 def add_probe_routes(router: Router, network: Network) -> None:
-    async def answer_ping(_peer: Peer, _request: Empty) -> Empty:
-        return Empty()
-
     async def receive_probe(_peer: Peer, _request: Empty, frames: FrameReader) -> Empty:
         while header := await frames.read_header():
             if header.size > MIN_PROBE_BYTES:
@@ -79,7 +85,6 @@ def add_probe_routes(router: Router, network: Network) -> None:
     async def probe_peer(_: Peer, request: ProbePeer) -> ProbeResult:
         return await _measure_link(network, request)
 
-    router.add_call(PING_WORKER, answer_ping)
     router.add_upload(RECEIVE_PROBE, receive_probe)
     router.add_call(PROBE_PEER, probe_peer)
 
@@ -90,7 +95,7 @@ async def _measure_link(network: Network, request: ProbePeer) -> ProbeResult:
     result, deadline = ProbeResult(is_answered=False), get_monotonic_time() + request.max_seconds
     with contextlib.suppress(RequestError, TimeoutError):
         async with asyncio.timeout_at(deadline) as limit:
-            await network.call(address, PING_WORKER, Empty(), timeout)
+            await network.call(address, PING, Empty(), timeout)
             result, started_at = ProbeResult(is_answered=True), get_monotonic_time()
             sent_bytes, frame_count = 0, 1
             while sent_bytes + frame_count * MIN_PROBE_BYTES <= request.max_bytes:

@@ -39,6 +39,7 @@ from blockfed.server.worker.step_verifier import StepVerifier
 from blockfed.server.worker.upload_handlers import UploadHandlers
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
+from blockfed.transport.rerouting import OpenTunnel, ReroutingNetwork
 
 REGISTRATION_INTERVAL_SECONDS = 0.2
 PERSISTED_DIRECTORY_NAME = "persisted"
@@ -56,6 +57,7 @@ class Worker:
         spill_directory: Path,
         get_cpu_seconds: Callable[[], float] = lambda: 0,
         foreign_bytes: int = 0,  # staging memory beyond `info`'s, for other workers' chunks
+        open_tunnel: OpenTunnel | None = None,
     ) -> None:
         self.info = info
         self.machine_memory_bytes = 0  # unknown
@@ -65,7 +67,9 @@ class Worker:
         self._replicas = replicas
         self._network = network
         self._timeout = federation.cluster.worker_timeout_seconds
-        self._aggregator = create_aggregator(federation, network)
+        self._tunnels = {r.node: open_tunnel(r) for r in replicas if open_tunnel and info.region}
+        mask_network = ReroutingNetwork(network, self._tunnels) if self._tunnels else network
+        self._aggregator = create_aggregator(federation, mask_network)
         self.disk = DiskMonitor(spill_directory)
         self.staging = Staging(info.memory_bytes, info.disk_bytes, self.disk, foreign_bytes)
         self._accumulators = Accumulators(self._layout)
@@ -249,6 +253,7 @@ class Worker:
             self._timeout,
             self._accumulators,
             self._aggregator.sum_encoding,
+            self._tunnels,
         )
         self._state.shard, self._state.mirror = shard, command.mirror
         self.staging.remove_moved_chunks(shard.chunks)

@@ -51,6 +51,7 @@ class Shard:
         peer_timeout: float,
         accumulators: Accumulators,
         sum_encoding: Encoding,
+        tunnels: Mapping[str, Network] = {},  # by the name of the relay
     ) -> None:
         self.id = assignment.sequence_id
         chunks = (layout.chunks[index] for index in assignment.owned_chunks)
@@ -58,6 +59,7 @@ class Shard:
         self._assignment = assignment
         self._layout = layout
         self._network = network
+        self._tunnels = tunnels
         # The uploads of a large shard can stall one connection to a healthy peer for seconds, and
         # its suspension costs far more. The leader still finds a lost worker in `peer_timeout`.
         shard_bytes = sum(chunk.size for chunk in self.chunks.values())
@@ -202,8 +204,9 @@ class Shard:
             last_batch_ids=last_batch_ids,
             chunk_indexes=source.chunk_indexes,
         )
+        network = self._tunnels.get(source.relay_name or "", self._network)
         with _convert_peer_errors(source.worker):
-            async with self._network.download(
+            async with network.download(
                 source.worker.address, READ_ACCUMULATORS, request, self.peer_timeout
             ) as frames:
                 for index in source.chunk_indexes:

@@ -7,6 +7,7 @@ import errno
 import socket
 import urllib.request
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar
 from urllib.parse import SplitResult, unquote, urlsplit
 
@@ -95,25 +96,9 @@ async def open_stream(
     if proxy := select_proxy(proxy, host, port):
         label += f" via proxy {proxy.hostname}"
 
-    async def start_tls(connection: socket.socket) -> TlsStream:
-        session = create_session(credentials.context, server_name)
-        if credentials.peer.role is not Role.SITE:
-            session.request_priority()
-        stream = TlsStream(connection, session, label, timeout)
-        try:
-            await stream.perform_handshake()
-            check_server_certificate(certificate := session.get_peer_certificate(), address.node)
-            stream.server = parse_subject(certificate.subject)
-            stream.byte_counts = get_peer_counts(stream.server)
-        except BaseException as error:
-            stream.close()
-            if isinstance(error, ValueError):
-                raise RequestError(ErrorCode.UNREACHABLE, f"{label}: {error}") from None
-            raise
-        return stream
-
+    verify = partial(start_tls, credentials, address, server_name, label, timeout)
     try:
-        return await _try_addresses(host, port, proxy, timeout, start_tls)
+        return await _try_addresses(host, port, proxy, timeout, verify)
     except TimeoutError:
         name = str(proxy.hostname) if proxy else host
         cause = f"no DNS answer on {name}" if get_resolver(name).is_pending else "no progress"
@@ -124,6 +109,32 @@ async def open_stream(
             detail = f"{label}: connection refused"
             raise RequestError(ErrorCode.CONNECTION_REFUSED, detail) from None
         raise RequestError(ErrorCode.UNREACHABLE, f"{label}: cannot connect: {error}") from None
+
+
+async def start_tls(
+    credentials: Credentials,
+    address: Address,
+    server_name: str,
+    label: str,
+    timeout: float,
+    connection: socket.socket,
+) -> TlsStream:
+    """Own `connection`, and return once its peer has proved to be `address.node`."""
+    session = create_session(credentials.context, server_name)
+    if credentials.peer.role is not Role.SITE:
+        session.request_priority()
+    stream = TlsStream(connection, session, label, timeout)
+    try:
+        await stream.perform_handshake()
+        check_server_certificate(certificate := session.get_peer_certificate(), address.node)
+        stream.server = parse_subject(certificate.subject)
+        stream.byte_counts = get_peer_counts(stream.server)
+    except BaseException as error:
+        stream.close()
+        if isinstance(error, ValueError):
+            raise RequestError(ErrorCode.UNREACHABLE, f"{label}: {error}") from None
+        raise
+    return stream
 
 
 async def _try_addresses(

@@ -28,12 +28,18 @@ from blockfed.server.metadata.leadership import Election, Leadership, Resignatio
 
 CHECK_INTERVAL_SECONDS = 0.5
 # For how long an objection must persist. The other replicas' rows are up to 2 s old.
-PERSISTENCE_SECONDS = {Reason.BLOCKED_DISK: 4, Reason.NO_MAJORITY: 4, Reason.DISTANCE: 4}
+PERSISTENCE_SECONDS = {
+    Reason.BLOCKED_DISK: 4,
+    Reason.NO_MAJORITY: 4,
+    Reason.CUT_LINK: 4,
+    Reason.DISTANCE: 4,
+}
 SYNC_PROBE_COUNT = 3  # in a row
 SYNC_PROBE_INTERVAL_SECONDS = 2  # after probes that found no objection
 RETRY_SECONDS = 10  # after no follower was eligible
 HOLD_SECONDS = 600
-MAX_DEFERRAL_SECONDS = 60  # of a change for distance, which waits until no upload is in progress
+# For how long it waits until no upload is in progress.
+DEFERRAL_SECONDS = {Reason.CUT_LINK: 30, Reason.DISTANCE: 60}
 MAX_IDLE_WRITE_BYTES = 32 << 20  # in the last `WRITE_WINDOW_SECONDS`
 WRITE_WINDOW_SECONDS = 10
 CANDIDACY_DELAY_SECONDS = 0.6  # longer than the election's random delay and its poll interval
@@ -85,7 +91,7 @@ class Succession:
                 reason, since = objection and objection.reason, now
             if not objection or now < self._held_until.get(objection.reason, now):
                 continue
-            is_deferred = reason is Reason.DISTANCE and now < since + MAX_DEFERRAL_SECONDS
+            is_deferred = now < since + DEFERRAL_SECONDS.get(objection.reason, 0)
             if now >= since + PERSISTENCE_SECONDS.get(objection.reason, 0) and (
                 not is_deferred or is_idle()
             ):
@@ -124,6 +130,8 @@ class Succession:
                 if not should_move_raft_leader(await self._prober.measure_syncs(), name, leader):
                     break
             else:
+                if self._election.leader != leader:
+                    continue
                 is_moved = await self._member.transfer_leadership(leader)
                 # etcd refuses writes during an attempt, so a failed one is not repeated soon.
                 await asyncio.sleep(RETRY_SECONDS if is_moved else HOLD_SECONDS)

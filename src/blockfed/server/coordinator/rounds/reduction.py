@@ -6,6 +6,7 @@ import logging
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import NoReturn
 
 from blockfed.concurrency import run_all, run_until_first
@@ -38,7 +39,7 @@ from blockfed.server.coordinator.rounds.verification import (
     select_verifier,
 )
 from blockfed.server.coordinator.rules.lost_residuals import locate_residuals
-from blockfed.server.coordinator.rules.reduction import select_roots
+from blockfed.server.coordinator.rules.reduction import Link, select_relays, select_roots
 from blockfed.server.coordinator.rules.residency import select_deferred_sites
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
 from blockfed.server.coordinator.voiding import discard_accumulators
@@ -60,6 +61,10 @@ class Reducer:
     def __init__(self, context: LeaderContext) -> None:
         self._context = context
         self._links = GroupLinks(context.groups)
+
+    async def probe_links(self) -> NoReturn:
+        updates = self._context.updates
+        await self._links.run_probes(lambda: bool(updates.uploads_by_site or updates.folded))
 
     async def defer_conflicting_updates(self, sealed: RoundSnapshot) -> bool:
         """Move the updates whose policies would hold a block to the next round. True if any did."""
@@ -85,8 +90,9 @@ class Reducer:
             raise RequestError(ErrorCode.MISSING_STATE, f"groups {names} have sums, but no workers")
         regions = {name: assignment.group.region for name, assignment in assignments.items()}
         self._links.start_attempt(sealed.round.number, sealed.settings.rounds.duration_seconds)
-        round_counts = self._links.count_failures(sealed.round.number)
-        candidates = select_roots(sealed, regions, self._links.count_failures(), round_counts)
+
+        plan_reduction = partial(self._plan_reduction, sealed, regions)
+        candidates, relays = plan = plan_reduction()
         chunks = context.layout.chunks
         excluded_blocks = {chunks[i].block for i, name in candidates.items() if name is None}
         sealed = sealed.hold_blocks(excluded_blocks, HoldReason.REGION_POLICY)
@@ -100,8 +106,12 @@ class Reducer:
             start = BatchRecord(batch_id=context.issue_sequence_id(), starts_reduction=True)
             await context.state_store.record_batch(start, {}, lambda: True)
         context.set_activity("the workers to compute the new version")
-        replies = await run_all(
-            self._finalize_group(name, assignments, sealed, roots) for name in assignments
+        replies = await run_until_first(
+            run_all(
+                self._finalize_group(name, assignments, sealed, roots, relays)
+                for name in assignments
+            ),
+            self._links.raise_on_cut(lambda: plan_reduction() != plan),
         )
         record = await build_round_version(context, sealed, [r for part in replies for r in part])
         record_holders(context, record)
@@ -129,8 +139,22 @@ class Reducer:
         }
         return Candidate(record, routing, root_ids, region_routings, verifications)
 
+    def _plan_reduction(
+        self, sealed: RoundSnapshot, regions: Mapping[str, str | None]
+    ) -> tuple[dict[int, str | None], dict[Link, str]]:
+        """Return each chunk's root, and the relay of each cut link that they need."""
+        links, replica_regions = self._links, self._context.state_store.state.replica_regions
+        round_counts = links.count_failures(sealed.round.number)
+        roots = select_roots(sealed, regions, links.count_failures(), round_counts)
+        return roots, select_relays(sealed, roots, regions, links.cut_links, replica_regions)
+
     async def _finalize_group(
-        self, name: str, assignments: Assignments, sealed: RoundSnapshot, roots: Roots
+        self,
+        name: str,
+        assignments: Assignments,
+        sealed: RoundSnapshot,
+        roots: Roots,
+        relays: Mapping[Link, str],
     ) -> list[FinalizeReply]:
         context, assignment = self._context, assignments[name]
         placement, old_chunks = assignment.placement, sealed.index_old_chunks()
@@ -143,7 +167,10 @@ class Reducer:
         def build_command(worker_index: int, worker: WorkerInfo) -> Finalize:
             indexes = placement.shards[worker_index]
             root_indexes = tuple(index for index in indexes if roots.get(index) == name)
-            remote_sums = (_locate_sums(other, sealed, root_indexes) for other in others)
+            remote_sums = (
+                _locate_sums(other, sealed, root_indexes, relays.get((name, other.group.name)))
+                for other in others
+            )
             return Finalize(
                 sequence_id=sequence_id,
                 worker_id=worker.worker_id,
@@ -204,7 +231,9 @@ async def _start_result_copies(
         await asyncio.Event().wait()
 
 
-def _locate_sums(source: Assignment, sealed: RoundSnapshot, indexes: Sequence[int]) -> RemoteSums:
+def _locate_sums(
+    source: Assignment, sealed: RoundSnapshot, indexes: Sequence[int], relay_name: str | None
+) -> RemoteSums:
     """Return the owners in `source` of those chunks of `indexes` of which that group has a sum."""
     last_batch_ids = sealed.round.get_last_batch_ids(source.group.name)
     indexes_by_owner: dict[int, list[int]] = defaultdict(list)
@@ -212,7 +241,11 @@ def _locate_sums(source: Assignment, sealed: RoundSnapshot, indexes: Sequence[in
         if sealed.round.layout.chunks[index].block in last_batch_ids:
             indexes_by_owner[source.placement.owners[index]].append(index)
     sources = (
-        AccumulatorSource(worker=source.placement.workers[owner], chunk_indexes=tuple(owned))
+        AccumulatorSource(
+            worker=source.placement.workers[owner],
+            chunk_indexes=tuple(owned),
+            relay_name=relay_name,
+        )
         for owner, owned in indexes_by_owner.items()
     )
     return RemoteSums(last_batch_ids=last_batch_ids, sources=tuple(sources))

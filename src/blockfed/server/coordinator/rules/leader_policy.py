@@ -24,6 +24,7 @@ class Reason(Enum):
     BLOCKED_DISK = f"a sync has blocked for {MAX_SYNC_SECONDS} s"
     NO_MAJORITY = "this replica reaches no majority, but another one does"
     SLOW_DISK = "this replica's syncs are much slower than another one's"
+    CUT_LINK = "another replica reaches more replicas directly"
     DISTANCE = "another replica is much closer to a majority"
 
 
@@ -58,8 +59,26 @@ class ReplicaTable:
         return self.compute_distance(name) + sync_seconds * (sync_seconds >= MIN_SYNC_SECONDS)
 
     def list_better_replicas(self, name: str) -> list[str]:
+        """Return those with a clearly lower score, unless they are worse connected."""
         score = self.compute_score(name)
-        return [other for other in self.rows if _is_better(self.compute_score(other), score)]
+        return [
+            other
+            for other in self.rows
+            if _is_better(self.compute_score(other), score)
+            and name not in self.list_better_connected(other)
+        ]
+
+    def list_better_connected(self, name: str) -> list[str]:
+        """Return those that reach more replicas. Between regions, sites share such a cut link."""
+        if not (row := self.rows.get(name)) or row.region is None:
+            return []
+        own_names = {name, *row.round_trip_seconds}
+        return [
+            other
+            for other, other_row in self.rows.items()
+            if own_names < {other, *other_row.round_trip_seconds}
+            and other_row.sync_seconds < MIN_SYNC_SECONDS
+        ]
 
 
 def judge_term(
@@ -78,7 +97,8 @@ def judge_term(
             return Objection(Reason.BLOCKED_DISK, names)
     candidates = [name for name in table.list_better_replicas(leader) if rows[name].can_vote]
     if not candidates:
-        return None
+        candidates = [name for name in table.list_better_connected(leader) if rows[name].can_vote]
+        return Objection(Reason.CUT_LINK, candidates) if candidates else None
     distance = table.compute_distance(leader)
     if math.isinf(distance):
         return Objection(Reason.NO_MAJORITY, candidates)

@@ -1,7 +1,7 @@
 """Decides which group adds the groups' sums of each chunk. Pure. See journal/regions.md."""
 
 import functools
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from blockfed.server.coordinator.rules.residency import find_allowed_regions, list_advancing_chunks
 from blockfed.server.coordinator.rules.seal import RoundSnapshot
@@ -44,3 +44,29 @@ def select_roots(
         names = list_candidates(chunk.block, *allowed_regions.get(chunk.index, all_regions))
         roots[chunk.index] = names[chunk.index % len(names)] if names else None
     return roots
+
+
+def select_relays(
+    sealed: RoundSnapshot,
+    roots: Mapping[int, str | None],
+    regions: Mapping[str, str | None],
+    cut_links: Collection[Link],
+    replica_regions: Mapping[str, str],
+) -> dict[Link, str]:
+    """Return, for each cut link that `roots` need, the name of a replica that relays its sums.
+
+    That replica reads only ciphertext, but is still in a region that may receive those sums.
+    """
+    cut_regions = {(regions.get(first), regions.get(second)) for first, second in cut_links}
+    chunks, relays = sealed.round.layout.chunks, {}
+    for root, source in sorted(cut_links):
+        blocks = sealed.round.last_batch_ids.get(source, {})
+        indexes = [i for i, name in roots.items() if name == root and chunks[i].block in blocks]
+        members = {s: m for s, m in sealed.round.table.members.items() if m.group_name == source}
+        allowed_regions = find_allowed_regions(sealed, members, set(replica_regions.values()))
+        ends = regions.get(root), regions.get(source)
+        for name, region in sorted(replica_regions.items()) if indexes else ():
+            is_connected = all(end != region and (end, region) not in cut_regions for end in ends)
+            if is_connected and all(region in allowed_regions.get(i, [region]) for i in indexes):
+                relays[root, source] = name
+    return relays

@@ -1,21 +1,27 @@
 """Finds what failed transfers of sums between groups have in common: a machine, or else a group.
 
-See journal/bug-region-blame.md.
+While a round has uploads or sums, the regions also probe each other, so that the first attempt
+avoids a cut link. See journal/bug-region-blame.md.
 """
 
+import asyncio
+import itertools
 import logging
 from collections import Counter
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Mapping
+from typing import NamedTuple, NoReturn
 
-from blockfed.concurrency import get_monotonic_time
+from blockfed.concurrency import Signal, get_monotonic_time, run_all
+from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.workers import WorkerInfo
+from blockfed.server.coordinator.rules import health
 from blockfed.server.coordinator.rules.failure_policy import Fault
 from blockfed.server.coordinator.rules.reduction import Link
 from blockfed.server.coordinator.rules.round import OpenRound
 from blockfed.server.coordinator.workers.group import WorkerGroup
 from blockfed.server.coordinator.workers.pool import RemoteTransferError
 
+PROBE_INTERVAL_SECONDS = 1
 FAILURE_LIFETIME_SECONDS = 1800  # each new attempt on a broken link delays a commit
 MIN_FAILURE_COUNT = 2  # a link gets its second attempt only if every root has failed
 
@@ -50,12 +56,43 @@ class _MaskOutage(NamedTuple):
 
 class GroupLinks:
     def __init__(self, groups: Mapping[str, WorkerGroup]) -> None:
+        self.cut_links: set[Link] = set()  # in both directions, as of the last probes
+        self._cut_signal = Signal()
         self._groups = groups
         self._failures: list[_Failure] = []
         self._mask_retry_round_number: int | None = None
         self._is_mask_retry_due = False
         self._mask_outage = _MaskOutage(-1, 0, set())
         self._is_mask_service_awaited = False
+
+    async def run_probes(self, is_needed: Callable[[], bool]) -> NoReturn:
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_SECONDS)
+            groups = [group for _, group in sorted(self._groups.items()) if group.assignment]
+            pairs = itertools.combinations(groups if is_needed() else (), 2)
+            await run_all(self._probe_groups(a, b) for a, b in pairs if a.region != b.region)
+
+    async def raise_on_cut(self, is_avoidable: Callable[[], bool]) -> NoReturn:
+        """Raise once the probes find a newly cut link that other roots or a relay would avoid."""
+        while True:
+            await self._cut_signal.wait()
+            if is_avoidable():
+                raise RequestError(ErrorCode.UNREACHABLE, "a link between two groups is cut")
+
+    async def _probe_groups(self, first: WorkerGroup, second: WorkerGroup) -> None:
+        """Test both directions, between other workers if possible. One machine may be at fault."""
+        workers, others = first.pool.list_eligible_workers(), second.pool.list_eligible_workers()
+        if not (workers and others):
+            return
+        links = [health.Link(workers[0], others[0]), health.Link(others[-1], workers[-1])]
+        results = await run_all(map(first.pool.monitor.prober.test_link, links))
+        names = {(first.name, second.name), (second.name, first.name)}
+        if any(results):
+            self.cut_links -= names
+        elif None not in results and not names <= self.cut_links:
+            logger.warning("groups %r and %r cannot reach each other", first.name, second.name)
+            self.cut_links |= names
+            self._cut_signal.notify()
 
     def start_attempt(self, round_number: int, duration_seconds: float) -> None:
         """Once per round, retry the groups with a mask failure before a link causes a suspension.
@@ -74,11 +111,11 @@ class GroupLinks:
         )
 
     def count_failures(self, min_round_number: int = 0) -> Counter[Link]:
-        """Return the recent failures between workers that still own chunks."""
+        """Return the recent failures between workers that still own chunks, and the cut links."""
         self._expire_failures()
         assignments = filter(None, (group.assignment for group in self._groups.values()))
         worker_ids = set[str]().union(*(a.placement.worker_ids for a in assignments))
-        return Counter(
+        return Counter(self.cut_links) + Counter(
             f.link
             for f in self._failures
             if f.round_number >= min_round_number

@@ -46,7 +46,7 @@ class HealthMonitor:
         self.bypassed: Mapping[WorkerHealth, Verdict] = {}  # those for which no command waits
         self.bypassed_changed = Signal()
         self.busy_at = get_monotonic_time()  # when the group last had uploads, sums or readers
-        self._prober = prober
+        self.prober = prober
         self._on_change = on_change
         self._jobs: asyncio.Queue[Job] = asyncio.Queue()
         self._probed_silences: set[WorkerHealth] = set()
@@ -96,12 +96,12 @@ class HealthMonitor:
         """Probe the workers of `complaint`, and suspend those that are to blame."""
         probed_at = get_monotonic_time()
         if complaint.symptom is Symptom.FAILED_TRANSFER:
-            await self._prober.probe_link(*complaint.workers)
+            await self.prober.probe_link(*complaint.workers)
         else:
             workers = (*complaint.workers, *complaint.partners)
             by_machine = {w.info.machine: w for w in reversed(workers)}
             probed = [worker for worker in dict.fromkeys(workers) if worker in by_machine.values()]
-            await self._prober.measure_rates(probed[:MAX_PROBED_MACHINE_COUNT])
+            await self.prober.measure_rates(probed[:MAX_PROBED_MACHINE_COUNT])
         if any(w.info.worker_id not in self.table.workers for w in complaint.workers):
             return  # the end of a process explains it
         blame = assign_blame(self.table, complaint, probed_at, get_monotonic_time())
@@ -143,7 +143,7 @@ class HealthMonitor:
         self._on_change()
 
     async def _probe_silence(self, worker: WorkerHealth) -> None:
-        await self._prober.probe_silence(worker)
+        await self.prober.probe_silence(worker)
         self.update_verdicts()
         await asyncio.sleep(OVERDUE_RATIO * self.table.worker_timeout)  # until the next probe
         self._probed_silences.discard(worker)
@@ -186,7 +186,7 @@ class HealthMonitor:
     async def _revise_shares(self, worker: WorkerHealth, *, was_idle: bool) -> None:
         """Measure the machine of the slow `worker` again, and let it serve with the new share."""
         table, probed_at = self.table, get_monotonic_time()
-        await self._prober.measure_rates([worker])
+        await self.prober.measure_rates([worker])
         speed = compute_speed(table, worker, [worker], probed_at)
         if speed is None or (was_idle and self.busy_at >= probed_at):
             return

@@ -51,6 +51,12 @@ class PeerProber:
 
         await run_all(map(request_probe, self._select_peers(worker, [worker])))
 
+    async def test_link(self, link: Link) -> bool | None:
+        """Return whether the target answers the source, or None if that is unknown."""
+        timeout = RATE_PROBE_RATIO * self._table.worker_timeout
+        result = await self._request_probe(link, 0, timeout, TIMEOUTS_PER_TEST * timeout)
+        return result.is_answered if result else None
+
     async def measure_rates(self, workers: Sequence[WorkerHealth]) -> None:
         """Probe `workers` and a few others at the same time, because the load changes."""
         await run_all(
