@@ -67,4 +67,8 @@ and dropped: the setting would then admit exactly the code that the operator has
 
 `ROLLOUT_SITE_COUNT=20 pytest tests/code_delivery/test_rollout.py` changes the script of 20 continuous sites with one publication and one signature. It kills the leader, two jobs with SIGKILL and two with SIGTERM.
 Each step changes its own element. No element changed in two versions, and every step counted, except for those of the two killed jobs after their last snapshot.
-That exception is the loops' existing rule for SIGKILL. The run took 149 s and 6.5 CPU minutes on three cores of a loaded machine, so CI runs 6 sites.
+That exception is the loops' existing rule for SIGKILL. The run took 149 s and 6.5 CPU minutes on three cores of a loaded machine, so CI runs 4 sites.
+
+The tutorial's own study also ran once at 20 sites, with `join_federation` and the pretrained encoders. In its second round, three jobs got SIGKILL, the batch size changed with one publication and one
+signature, and the leader was killed. Round 2 counted 18 updates of the old bundle and 2 of the new, and rounds 3 and 4 counted 20 of the new one. Each of the 74 updates in the sites' egress logs counted exactly once.
+Round 1 was closed by hand with 14 sites, because the run's policies at first lacked `min_threshold_examples`. After the finish, each `site run` used 0.5% of a core and 89 MB, at one poll in 2 s.

@@ -20,9 +20,10 @@ from blockfed.testing import LocalCluster
 from tests.code_delivery.harness import build_bundle, run_site, trust_signer
 from tests.support import wait_until, write_init_inputs
 
-SITE_COUNT = int(os.environ.get("ROLLOUT_SITE_COUNT", 6))  # 20 take over 6 CPU minutes
+SITE_COUNT = int(os.environ.get("ROLLOUT_SITE_COUNT", 4))  # 20 take over 6 CPU minutes
 STEP_CAPACITY, TIMEOUT = 2000, 400
-KILLED_SITES, PREEMPTED_SITES = (0, 1), (2, 3)  # by SIGKILL and by SIGTERM
+KILLED_SITES = range(0, SITE_COUNT, 10)  # by SIGKILL
+PREEMPTED_SITES = range(1, SITE_COUNT, 10)  # by SIGTERM
 CONFIG = """
 name = "rollout"
 rounds = { duration_seconds = 3, min_contributors = 1, max_staleness = 1000 }

@@ -125,7 +125,7 @@ def show_code(
         print(f"It is approved by {approver}.")
     else:
         print(f"It is not approved. {APPROVAL_NOTICE} To approve it:")
-        print(f"blockfed site code approve {site_directory} {bundle.digest}")
+        print(store.format_command("approve", bundle.digest))
 
 
 def approve_code(

@@ -5,6 +5,7 @@ and verified on every read.
 """
 
 import contextlib
+import shlex
 from collections.abc import Callable, Collection
 from pathlib import Path
 
@@ -61,6 +62,12 @@ class CodeStore:
         log_name = "job.log" if study == DEFAULT_STUDY_NAME else f"job-{study}.log"
         self.log_path = self.site_directory / log_name
         self._bundles_directory = self.directory / "bundles"
+
+    def format_command(self, name: str, *arguments: str) -> str:
+        """Return the command line of `site code` for this site and study."""
+        if (study := self.scope.study) != DEFAULT_STUDY_NAME:
+            arguments += ("--study", study)
+        return shlex.join(["blockfed", "site", "code", name, str(self.site_directory), *arguments])
 
     def read_approvals(self) -> Approvals:
         path = self.directory / APPROVALS_FILE_NAME

@@ -26,7 +26,7 @@ from blockfed.site.code.job import JobOptions, JobProcess, stop_earlier_jobs
 from blockfed.site.code.session import CodeSession
 from blockfed.site.code.store import CodeStore
 from blockfed.site.error_reports import report_job_failure
-from blockfed.site.privacy.policy import read_policy
+from blockfed.site.privacy.policy import check_participation, read_policy
 from blockfed.storage.files import create_directory
 
 TICK_SECONDS = 0.1
@@ -160,7 +160,7 @@ class Supervisor:
                 return BundleState.MISSING_REQUIREMENTS, f"needs {', '.join(missing)}"
         if approver:
             return BundleState.APPROVED, f"is approved by {approver}"
-        command = f"blockfed site code show {self._store.site_directory}"
+        command = self._store.format_command("show")
         return BundleState.AWAITING_APPROVAL, f"awaits approval; review it with `{command}`"
 
     def _fetch_bundle(self, digest: Digest) -> Bundle:
@@ -187,10 +187,11 @@ class Supervisor:
         elif time.monotonic() >= self._approval_check_at:  # also during an outage of the servers
             self._approval_check_at = time.monotonic() + APPROVAL_CHECK_SECONDS
             try:
+                check_participation(self._store.study_path)
                 if not self._store.find_approval(job.specification.bundle_digest or ""):
                     self._stop_job("its bundle is no longer approved")
-            except ConfigurationError as error:
-                self._stop_job(f"its approval cannot be verified: {error}")
+            except BlockfedError as error:
+                self._stop_job(f"the site's files no longer allow it: {error}")
 
     def _record_exit(self, job: JobProcess) -> None:
         delay_seconds, run_seconds = 0.0, time.monotonic() - job.started_at
@@ -209,7 +210,7 @@ class Supervisor:
                 delay_seconds,
             )
             if not is_orderly:
-                report_job_failure(self._store.site_directory, time.time() - run_seconds)
+                report_job_failure(self._store.study_path, time.time() - run_seconds)
         self._restart_at = time.monotonic() + delay_seconds
         self._poll_at = min(self._poll_at, self._restart_at)
 
