@@ -11,6 +11,7 @@ from functools import partial
 from tests.deterministic.burst import run_burst_schedule
 from tests.deterministic.combined import run_combined_schedule
 from tests.deterministic.degraded import run_degraded_schedule
+from tests.deterministic.delegated import run_delegated_schedule
 from tests.deterministic.masked import run_masked_schedule
 from tests.deterministic.quarantine import run_quarantine_schedule
 from tests.deterministic.regions import run_region_schedule
@@ -43,6 +44,7 @@ def main():
     parser.add_argument("--burst", action="store_true", help="see burst.py")
     parser.add_argument("--combined", action="store_true", help="see combined.py")
     parser.add_argument("--degraded", action="store_true", help="see degraded.py")
+    parser.add_argument("--delegated", action="store_true", help="see delegated.py")
     parser.add_argument("--masked", action="store_true", help="see masked.py")
     parser.add_argument("--revalidation", action="store_true", help="see revalidation.py")
     parser.add_argument("--quarantine", action="store_true", help="see quarantine.py")
@@ -51,6 +53,7 @@ def main():
     arguments = parser.parse_args()
     run = run_combined_schedule if arguments.combined else run_schedule
     run = run_degraded_schedule if arguments.degraded else run
+    run = run_delegated_schedule if arguments.delegated else run
     run = run_burst_schedule if arguments.burst else run
     run = run_masked_schedule if arguments.masked else run
     run = run_revalidation_schedule if arguments.revalidation else run

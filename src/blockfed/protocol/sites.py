@@ -137,6 +137,8 @@ class GrantClaims(Record):
     declaration: Declaration
     encrypt_files: Annotated[bool, OMIT_IF_EMPTY] = False  # of a persisted update
     group_name: Annotated[str, OMIT_IF_EMPTY] = DEFAULT_GROUP_NAME  # of the workers that accept it
+    # With `Feature.DELEGATED_UPLOADS`: the workers that have its staging space, if not the owners.
+    delegates: Annotated[tuple[Address, ...], OMIT_IF_EMPTY] = ()
 
 
 class Grant(SignedRecord):
@@ -199,6 +201,11 @@ class Outcome(Record):
     frozen_blocks: Annotated[list[str], OMIT_IF_EMPTY] = []
 
 
+def get_owner_range(rank: int, delegate_count: int, worker_count: int) -> range:
+    """Return the indexes of the workers for which delegate number `rank` stands in."""
+    return range(rank * worker_count // delegate_count, (rank + 1) * worker_count // delegate_count)
+
+
 class Routing(Record):
     """The worker that owns each chunk."""
 
@@ -207,6 +214,18 @@ class Routing(Record):
 
     def get_address(self, chunk_index: int) -> Address:
         return self.addresses[self.owners[chunk_index]]
+
+    def delegate_chunks(self, delegates: Sequence[Address]) -> "Routing":
+        """Return the routing with only `delegates`, unless the workers have changed since."""
+        ranks: list[int] = []  # by owner
+        for rank, address in enumerate(delegates):
+            indexes = get_owner_range(rank, len(delegates), len(self.addresses))
+            if address not in self.addresses[indexes.start : indexes.stop]:
+                return self
+            ranks += [rank] * len(indexes)
+        if not ranks:
+            return self
+        return Routing(addresses=tuple(delegates), owners=tuple(ranks[i] for i in self.owners))
 
     def avoid_workers(self, addresses: Collection[Address]) -> Self:
         """Spread the chunks of workers that only one site cannot reach over the others.
@@ -301,6 +320,7 @@ class HomeRoute(Record):
 
     addresses: tuple[Address, ...]  # in order of preference
     region: Name | None
+    delegates: Annotated[tuple[Address, ...], OMIT_IF_EMPTY] = ()  # for the site's downloads
     wait_seconds: PositiveNumber  # after which a worker replies even without the leader's message
     margin_seconds: PositiveNumber  # a worker that is silent for this much longer has failed
     retry_seconds: Annotated[FiniteFloat, Field(ge=0)]  # for its errors, before a direct call

@@ -31,6 +31,7 @@ class Feature(Enum):
     VERIFIED_STEPS = (6, "a second worker's verification of steps")
     STREAMED_RESULTS = (6, "the copy of steps during their finalization")
     TRAFFIC_REPORTS = (6, "the record of timing and traffic")
+    DELEGATED_UPLOADS = (6, "an upload to a few workers")
     HOME_WORKERS = (6, "a site's calls through its home worker")
     STUDIES = (6, "a further study")
     LATE_RESIDUALS = (6, "the copy of ternary residuals after the commit")

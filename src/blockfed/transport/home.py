@@ -25,7 +25,7 @@ from blockfed.protocol.home.messages import (
 from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request
-from blockfed.protocol.sites import HomeRoute, RoutingReply, SubmitRequest
+from blockfed.protocol.sites import HomeRoute, Routing, RoutingReply, SubmitRequest
 from blockfed.transport.http.client import OutgoingRelayRequest
 from blockfed.transport.http.framing import decode_message
 
@@ -66,10 +66,13 @@ class HomeClient:
         """The worker that gets the next call, or None for the leader."""
         return next(iter(self._list_usable_addresses()), None)
 
-    def list_silent_workers(self) -> list[Address]:
-        """Return those at which a transfer would probably cost a further timeout."""
+    def adapt_routing(self, routing: Routing) -> Routing:
+        """Return the routing for a download: at the delegates, and at no silent worker."""
         now = get_monotonic_time()
-        return [a for a, s in self._suspensions.items() if s.is_silent and now < s.ends_at]
+        silent = [a for a, s in self._suspensions.items() if s.is_silent and now < s.ends_at]
+        if silent or not self._route:
+            return routing.avoid_workers(silent)
+        return routing.delegate_chunks(self._route.delegates)
 
     def record_reply(self, request: Record, reply: RoutingReply, *, is_direct: bool) -> None:
         if is_direct:

@@ -134,8 +134,8 @@ class LeaderClient:
                     break
         if isinstance(reply, VersionOffer):
             self.on_announcement(reply.announcement_digest)
-            if reply.routing and (silent_workers := self.home.list_silent_workers()):
-                reply = reply.replace(routing=reply.routing.avoid_workers(silent_workers))
+            if reply.routing:
+                reply = reply.replace(routing=self.home.adapt_routing(reply.routing))
         elif isinstance(reply, UpdateStatus) and isinstance(request, SubmitRequest):
             self._shared_poll.record_status(request, reply)
         return cast(Reply, reply)

@@ -329,6 +329,7 @@ class GroupScheduler:
                 site=upload.site,
                 declaration=upload.declaration,
                 group_name=self._group.name,
+                delegates=upload.delegates,
             )
             context.updates.grant_upload(upload, sign_grant(claims, state.grant_key), now)
             context.site_signals[upload.site].notify()

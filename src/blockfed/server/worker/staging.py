@@ -89,6 +89,7 @@ class StagedUpload:
 
     def __init__(self, grant: Grant) -> None:
         self.grant = grant
+        self.is_delegated = False  # the grant reserves this worker's space for others' chunks too
         self.chunks: dict[int, StagedChunk] = {}
         self.spilling_indexes: set[int] = set()
         self.stream_count = 0
@@ -306,7 +307,7 @@ class Staging:
     def remove_moved_chunks(self, owned_indexes: Container[int]) -> None:
         """Free the space that the grants of an earlier placement reserved."""
         self.remove_speculative_sums(lambda _: True)  # a chunk may return with other content
-        for upload in self.uploads.values():
+        for upload in (upload for upload in self.uploads.values() if not upload.is_delegated):
             moved_indexes = {
                 index
                 for index, staged in upload.chunks.items()

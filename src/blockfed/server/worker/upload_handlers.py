@@ -64,7 +64,9 @@ class UploadHandlers:
         self._state.check_grant(peer, grant)
         if self._state.is_upload_obsolete(grant.upload_id):
             raise RequestError(ErrorCode.STALE_GRANT, "the grant has ended")
-        return self._staging.open_upload(grant)
+        upload = self._staging.open_upload(grant)
+        upload.is_delegated = self._state.info.address in grant.claims.delegates
+        return upload
 
     async def stage_chunk(
         self, upload: StagedUpload, header: FrameHeader, frames: FrameReader
@@ -73,7 +75,8 @@ class UploadHandlers:
         upload_id = upload.grant.upload_id
 
         def is_foreign() -> bool:
-            return self._state.shard is None or chunk.index not in self._state.shard.chunks
+            shard = self._state.shard
+            return not (upload.is_delegated or (shard and chunk.index in shard.chunks))
 
         def check_ownership() -> None:
             if self._staging.uploads.get(upload_id) is not upload:

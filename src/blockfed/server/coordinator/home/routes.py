@@ -1,6 +1,6 @@
 """Selects each site's home worker, and the timeouts of its calls there."""
 
-import zlib
+from itertools import islice
 
 from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.rpc import Peer
@@ -8,6 +8,7 @@ from blockfed.protocol.sites import MAX_POLL_SECONDS, HomeRoute
 from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.workers.group_choice import NO_CHOICE, select_read_group
+from blockfed.server.coordinator.workers.homes import HomeSelector
 
 MIN_WAIT_SECONDS = 1
 WAITING_SITES_PER_SECOND = 200  # whose requests a worker answers without a message
@@ -28,25 +29,16 @@ def select_home_route(
     group = select_read_group(context.groups.values(), choice or NO_CHOICE, site.name)
     if not (group and group.assignment):
         return None
-    workers, site_count = group.assignment.placement.workers, len(state_store.sites)
+    site_count, record = len(state_store.sites), state_store.sites.get(site.name)
     is_crowded = site_count > DIRECT_SITE_COUNT
-    avoided_addresses = context.avoided_workers.get(site.name, ())
-    # The stride spreads the sites of a lost worker over all others.
-    stride, first_index = divmod(zlib.crc32(site.name.encode()), len(workers))
-    addresses = []
-    for rank in range(len(workers)):
-        offset = rank and 1 + (stride + rank) % (len(workers) - 1)
-        worker = workers[(first_index + offset) % len(workers)]
-        if group.pool.is_answering(worker.worker_id) and worker.address not in avoided_addresses:
-            addresses.append(worker.address)
-            if len(addresses) > is_crowded:
-                break
-    if not addresses:
+    selector = HomeSelector(group.assignment, site.name, context.avoided_workers.get(site.name, ()))
+    if not (record and (addresses := tuple(islice(selector.iterate_homes(), 1 + is_crowded)))):
         return None
     sites_per_worker = site_count / sum(len(p.workers) for p in state_store.placements.values())
     wait_seconds = max(MIN_WAIT_SECONDS, sites_per_worker / WAITING_SITES_PER_SECOND)
     return HomeRoute(
-        addresses=tuple(addresses),
+        addresses=addresses,
+        delegates=selector.select_delegates(context.layout.get_permitted_blocks(record.modalities)),
         region=group.region,
         wait_seconds=min(wait_seconds, MAX_POLL_SECONDS),
         margin_seconds=max(1, site_count / DIRECT_SITE_COUNT)

@@ -201,6 +201,7 @@ class UpdateTable:
             upload = PendingUpload(
                 grant.site, grant.declaration, now, group_name=grant.claims.group_name
             )
+            upload.delegates = grant.claims.delegates
             self.start_upload(upload)
             self.grant_upload(upload, grant, now)
             upload.is_resumed = True

@@ -30,7 +30,7 @@ BATCH_DURATION_FACTOR = 8  # a small group's delay, in durations of its last bat
 
 
 class PreparedUpload(NamedTuple):
-    parts: tuple[StagedSummary, ...]  # by worker; no chunk is in two of them
+    parts: tuple[StagedSummary, ...]  # from different workers; no chunk is in two of them
     # By the index of an owner or a delegate, then by chunk index: the ID of the delegate.
     delegates: Mapping[int, dict[int, str]]
     chunk_count: int  # as declared
@@ -102,6 +102,7 @@ class PendingUpload:
     may_be_deferred: bool = False  # its own group is lost, and it can count in the next round
     bytes_per_second: float | None = None
     avoided_workers: tuple[Address, ...] = ()  # by the plan that the site is running
+    delegates: tuple[Address, ...] = ()  # as in `GrantClaims`
     # Set by admission.
     grant: Grant | None = None
     granted_at: float = 0
@@ -219,7 +220,7 @@ class UploadQueue:
         uploads = [
             upload
             for upload in complete
-            if not (upload.is_claimed or upload.is_slow or upload.compaction)
+            if not (upload.is_claimed or upload.is_slow or upload.compaction or upload.delegates)
             and self._excluded_ids.get(upload.site) != upload.declaration.update_id
         ]
         uploads = limit_batch(uploads[:MAX_COMPACTION_SIZE])

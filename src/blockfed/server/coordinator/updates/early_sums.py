@@ -30,6 +30,7 @@ def select_early_uploads(context: LeaderContext, assignment: Assignment) -> list
         upload
         for upload in queue.list_complete_uploads()
         if not (upload.compaction or upload.is_claimed or upload.get_prepared(assignment.id))
+        and not upload.delegates
         and state_store.round.can_accept_upload(upload)
     ]
     min_count = max(MIN_EARLY_SUM_SIZE, len(queue.by_site) / MAX_STEP_COUNT)

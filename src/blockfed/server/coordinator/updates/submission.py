@@ -13,12 +13,14 @@ from blockfed.protocol.sites import (
     UpdateStatus,
     UploadPlan,
 )
+from blockfed.protocol.versioning import Feature
 from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.updates.residency import check_residency
 from blockfed.server.coordinator.workers.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.workers.group import WorkerGroup
 from blockfed.server.coordinator.workers.group_choice import NO_CHOICE
+from blockfed.server.coordinator.workers.homes import HomeSelector
 
 
 async def advance_update(
@@ -41,6 +43,9 @@ async def advance_update(
         if not (fault or state_store.check_declaration(site, declaration)):
             upload = context.updates.uploads_by_site.get(site.name)
             upload = upload if upload and upload.declaration == declaration else None
+            if upload and _has_lost_delegates(context, upload):  # a new grant names others
+                context.updates.remove_upload(upload)
+                upload = None
             if upload and request.unreachable_workers:
                 _record_unreachable_group(context, upload, request.unreachable_workers)
             group = required_group or context.select_upload_group(
@@ -55,7 +60,7 @@ async def advance_update(
             if awaited_id := state_store.find_predecessor(site.name, declaration):
                 return UpdateStatus(state=UpdateState.WAITING, awaited_update_id=awaited_id)
             if is_validated or state_store.round.has_sealed_update(site.name, declaration):
-                upload = _start_upload(context, group, site, declaration)
+                upload = _start_upload(context, group, site, declaration, not required_group)
                 return _advance_upload(context, upload, request)
             faults = await context.aggregation.validate_updates({site.name: declaration})
             fault, is_validated = faults.get(site.name), True
@@ -70,6 +75,14 @@ async def advance_update(
     if upload := context.updates.get_update(site.name, declaration.update_id).upload:
         context.updates.remove_upload(upload)
     return status
+
+
+def _has_lost_delegates(context: LeaderContext, upload: PendingUpload) -> bool:
+    assignment = context.groups[upload.group_name].assignment
+    if not (upload.delegates and assignment) or upload.completion or upload.is_claimed:
+        return False
+    routing = assignment.admission.delegate_planner.get_routing(upload.delegates)
+    return routing.addresses != upload.delegates
 
 
 def _record_unreachable_group(
@@ -96,9 +109,18 @@ def _can_replace_upload(upload: PendingUpload, declaration: Declaration) -> bool
 
 
 def _start_upload(
-    context: LeaderContext, group: WorkerGroup, site: SiteRecord, declaration: Declaration
+    context: LeaderContext,
+    group: WorkerGroup,
+    site: SiteRecord,
+    declaration: Declaration,
+    is_from_site: bool,  # else the owners replay it
 ) -> PendingUpload:
     upload = PendingUpload(site.name, declaration, get_monotonic_time(), group_name=group.name)
+    is_supported = context.state_store.state.supports_feature(Feature.DELEGATED_UPLOADS)
+    if is_from_site and is_supported and group.assignment:
+        avoided_addresses = context.avoided_workers.get(site.name, ())
+        selector = HomeSelector(group.assignment, site.name, avoided_addresses)
+        upload.delegates = selector.select_delegates(declaration.example_counts)
     context.record_site_group(site.name, group)
     # In the first round of a term, it may have waited under other leaders since its base.
     if (round_number := context.state_store.round.number) > context.first_round_number:
@@ -136,7 +158,7 @@ def _advance_upload(
     upload.bytes_per_second = request.upload_bytes_per_second
     upload.is_urgent |= request.is_urgent
 
-    if upload.grant is None or group.routing is None:
+    if upload.grant is None or group.assignment is None:
         is_awaited = not context.schedule.is_excused(upload.site)
         upload.is_confirmed = is_awaited and _is_confirmed(context, upload.site, upload.declaration)
         return UpdateStatus(state=UpdateState.WAITING)
@@ -152,9 +174,11 @@ def _advance_upload(
     # A stall check sets neither field. A different routing would make it abort the upload.
     if request.wait_while or request.unreachable_workers:
         upload.avoided_workers = context.avoided_workers[upload.site] = request.unreachable_workers
+    delegates = () if upload.avoided_workers else upload.delegates
+    routing = group.assignment.admission.delegate_planner.get_routing(delegates)
     plan = UploadPlan(
         grant=upload.grant,
-        routing=group.routing.avoid_workers(upload.avoided_workers),
+        routing=routing.avoid_workers(upload.avoided_workers),
         is_resumed=upload.is_resumed,
         region=group.region,
         feature_level=context.state_store.state.feature_level,

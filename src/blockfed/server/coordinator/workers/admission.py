@@ -29,10 +29,12 @@ from numpy.typing import NDArray
 from blockfed.model.codec import Encoding
 from blockfed.model.layout import Layout
 from blockfed.protocol.masks import contains_chunk
+from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import POLL_SECONDS, UpdateState
 from blockfed.protocol.workers import WorkerReport
 from blockfed.server.coordinator.rules.uploads import CompactedUploads, PendingUpload
 from blockfed.server.coordinator.workers.admission_window import AdmissionWindow
+from blockfed.server.coordinator.workers.delegates import DelegatePlanner
 from blockfed.server.coordinator.workers.placement import Placement
 
 SLOW_UPLOAD_SECONDS = 10
@@ -45,6 +47,7 @@ OVERCOMMIT_STALL_SECONDS = 3  # longer than the interval of the workers' reports
 RARE_BLOCK_FRACTION = 0.1  # of the sites of the most common block
 RARE_BLOCK_LEAD_ROUNDS = 1  # so a backlog from the previous round does not hold a rare block
 MAX_CACHED_SIZES = 1024
+MAX_CACHED_BLOCK_SIZES = 1 << 14
 DEADLINE_TOLERANCE_SECONDS = 0.01
 MEMORY, DISK, LATE_DISK = range(3)  # the rows of an account
 
@@ -75,8 +78,9 @@ class Admission:
         self._site_counts = site_counts  # it changes as sites enroll
         self._memory_budget = np.array([worker.memory_bytes for worker in placement.workers])
         self._disk_budget = np.array([worker.disk_bytes for worker in placement.workers])
-        self._layout, self._owners = layout, placement.owners
-        self._block_sizes: dict[tuple[str, Encoding], NDArray[np.int64]] = {}
+        self._layout = layout
+        self.delegate_planner = DelegatePlanner(layout, placement, site_counts)
+        self._get_block_size = functools.lru_cache(MAX_CACHED_BLOCK_SIZES)(self._compute_block_size)
         encoding = layout.schema.encodings.upload
         self._block_bytes = {b: layout.compute_transfer_size([b], encoding) for b in layout.blocks}
         self._get_sizes = functools.lru_cache(MAX_CACHED_SIZES)(self._compute_sizes)
@@ -249,7 +253,7 @@ class Admission:
         self._used -= self._charges.pop(compaction, 0)
         if sizes := [self._demands[u].fraction_size for u in compaction.members if u.state]:
             blocks = {block for u in compaction.members for block in u.declaration.example_counts}
-            size = sum(self._get_block_size(block, Encoding.FLOAT32) for block in blocks)
+            size = sum(self._get_block_size(block, Encoding.FLOAT32, ()) for block in blocks)
             self._add_charge(compaction, size + np.max(sizes, axis=0), MEMORY)
 
     def _add_charge(
@@ -272,7 +276,7 @@ class Admission:
     def _compute_demand(self, upload: PendingUpload, declared_second: int) -> _Demand:
         blocks = tuple(upload.declaration.example_counts)
         size, fraction_size, exceeds_memory, schema_bytes = self._get_sizes(
-            blocks, upload.declaration.encoding, upload.declaration.wide_chunks
+            blocks, upload.declaration.encoding, upload.declaration.wide_chunks, upload.delegates
         )
         rate = upload.bytes_per_second  # in the schema's encoding
         seconds = schema_bytes / rate if rate else 0
@@ -305,28 +309,35 @@ class Admission:
         )
 
     def _compute_sizes(
-        self, blocks: tuple[str, ...], declared_encoding: Encoding | None, wide_chunks: str
+        self,
+        blocks: tuple[str, ...],
+        declared_encoding: Encoding | None,
+        wide_chunks: str,
+        delegates: tuple[Address, ...],
     ) -> tuple[NDArray[np.int64], NDArray[np.int64], bool, int]:
         """Return a demand's sizes, `exceeds_memory`, and the bytes in the schema's encoding."""
         schema_encoding = self._layout.schema.encodings.upload
         size, schema_size = (
-            np.sum([self._get_block_size(block, encoding) for block in blocks], axis=0)
+            np.sum([self._get_block_size(block, encoding, delegates) for block in blocks], axis=0)
             for encoding in (declared_encoding or schema_encoding, schema_encoding)
         )
         fraction_size = np.zeros_like(self._memory_budget)
+        holders = self.delegate_planner.get_holders(delegates)
         for block in blocks if wide_chunks else ():
             for chunk in self._layout.blocks[block].trainable_chunks:
                 if contains_chunk(wide_chunks, chunk.index):
-                    fraction_size[self._owners[chunk.index]] += chunk.size
+                    fraction_size[holders[chunk.index]] += chunk.size
         # The budgets may have shrunk since the masking. Workers exceed them for a sole wide upload.
         size = (size + fraction_size).clip(max=size.clip(self._memory_budget + self._disk_budget))
         return size, fraction_size, bool((size > self._memory_budget).any()), int(schema_size.sum())
 
-    def _get_block_size(self, block: str, encoding: Encoding) -> NDArray[np.int64]:
-        if (size := self._block_sizes.get((block, encoding))) is None:
-            size = self._block_sizes[block, encoding] = np.zeros_like(self._memory_budget)
-            for chunk in self._layout.blocks[block].trainable_chunks:
-                size[self._owners[chunk.index]] += chunk.get_payload_size(encoding)
+    def _compute_block_size(
+        self, block: str, encoding: Encoding, delegates: tuple[Address, ...]
+    ) -> NDArray[np.int64]:
+        size = np.zeros_like(self._memory_budget)
+        holders = self.delegate_planner.get_holders(delegates)
+        for chunk in self._layout.blocks[block].trainable_chunks:
+            size[holders[chunk.index]] += chunk.get_payload_size(encoding)
         return size
 
 
