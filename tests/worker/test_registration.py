@@ -39,10 +39,10 @@ def test_worker_reads_first_from_a_replica_that_answered_its_registration(
     answering_replica, tmp_path
 ):
     async def read_chunk():
-        info = SimpleNamespace(memory_bytes=0, disk_bytes=0)
+        info = SimpleNamespace(worker_id="worker", memory_bytes=0, disk_bytes=0)
         layout = Layout(Schema(chunk_bytes=512, blocks=(), tensors={}))
         federation = SimpleNamespace(
-            layout=layout, secure_aggregation=None, cluster=ClusterConfig()
+            layout=layout, secure_aggregation=None, cluster=ClusterConfig(), study_name=None
         )
         worker = Worker(info, federation, REPLICAS, network, tmp_path)
         task = asyncio.create_task(worker.run())

@@ -78,7 +78,8 @@ def test_partly_received_chunk_is_progress(received_bytes, failure, failure_coun
     declaration = SimpleNamespace(
         example_counts={"trunk": 1}, buffer_only_blocks=(), encoding=None, wide_chunks=""
     )
-    grant = SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration)
+    claims = SimpleNamespace(delegates=())
+    grant = SimpleNamespace(upload_id=SequenceId(1, 1), declaration=declaration, claims=claims)
     handlers = UploadHandlers(layout, state, Staging(0, 0, None))
     read_header = mock.AsyncMock(return_value=FrameHeader(chunk.index, chunk.size, None))
     frames = mock.Mock(transferred_bytes=0, read_header=read_header)
