@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from blockfed import Client, PolicyError
+from blockfed import Client, Operator, PolicyError
 from blockfed.client.connection import Connection
 from blockfed.site.privacy.egress_log import read_log
 from blockfed.storage.records import read_record, write_record
@@ -15,6 +15,16 @@ from tests.cluster.federation import TIMEOUT
 from tests.operations.haproxy import run_haproxy
 from tests.studies.harness import TwoStudies, assert_commits_mean, close_clients, submit_updates
 from tests.support import run_blockfed, wait_until
+
+TRAINING_SCRIPT = """
+import os
+from blockfed import Client
+
+with Client(os.environ["BLOCKFED_SITE_DIRECTORY"]) as client:
+    base = client.fetch_version()
+    tensors = {name: t + 1 for name, t in base.tensors.items() if name.startswith("fusion")}
+    client.submit_update(base, tensors, {"fusion": 10}).wait()
+"""
 
 
 def test_sites_connect_only_to_the_default_studys_ports(studies, monkeypatch):
@@ -82,6 +92,7 @@ def test_operator_commands_take_a_study(studies, tmp_path):
     studies.run_command("monitoring", "prometheus", tmp_path)
     studies.run_command("status", "--study=absent", expected_error="there is no study 'absent'")
 
+    assert studies.lung.get_status(TIMEOUT).federation == "test/lung"
     operators = studies.lung, studies.cluster.operator
     assert [x.get_status(TIMEOUT).settings.rounds.max_staleness for x in operators] == [1, 2]
     jobs = json.loads((tmp_path / "prometheus.yml").read_text())["scrape_configs"]
@@ -89,6 +100,27 @@ def test_operator_commands_take_a_study(studies, tmp_path):
         "test",
         "test/lung",
     }
+
+
+def test_pilot_runs_a_bundle_on_its_roster_alone(studies, tmp_path):
+    directories = [studies.enroll_site(["xray"]) for _ in range(4)]
+    rows = "".join(f"{directory.name},xray\n" for directory in directories[:3])
+    (roster_path := tmp_path / "pilot.csv").write_text(f"name,modalities\n{rows}")
+    (code_directory := tmp_path / "code").mkdir()
+    (code_directory / "train.py").write_text(TRAINING_SCRIPT)
+    (studies.cluster.federation_directory / "sites").symlink_to(directories[0].parent)
+    offset = f"--port-offset={studies.cluster.reserve_port_offset()}"
+    studies.run_command("study", "create", "pilot", *studies.inputs, "--sites", roster_path, offset)
+
+    options = "--entry=train.py", "--roster", roster_path, "--study=pilot"
+    studies.run_command("cluster", "run", code_directory, *options)
+
+    with Operator(studies.cluster.federation_directory, study="pilot") as pilot:
+        expected_names = {directory.name for directory in directories[:3]}
+        assert pilot.get_record(1, TIMEOUT).ledger.updates_by_site.keys() == expected_names
+        assert {site.name for site in pilot.get_registry(TIMEOUT).sites} == expected_names
+    assert {line.record.study for line in read_log(directories[0])} == {"pilot"}
+    studies.run_command("study", "archive", "pilot", "--force")
 
 
 def test_creation_refuses_what_a_further_study_cannot_do(studies, tmp_path):

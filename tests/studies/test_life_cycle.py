@@ -112,3 +112,15 @@ def test_study_is_restored_alone_and_keeps_later_revocations(studies, tmp_path):
     states = {site.name: site.state for site in studies.lung.get_registry(TIMEOUT).sites}
     assert states[directories[3].name] == "revoked"
     close_clients(default + lung)
+
+
+def test_archiving_ends_a_waiting_sites_call_and_can_be_undone(studies):
+    with Client(studies.add_site(), study="lung") as client:
+        number = client.fetch_version(timeout=TIMEOUT).number
+        studies.lung.archive_study("lung", timeout=TIMEOUT)
+
+        with pytest.raises(BlockfedError, match="study 'lung' is archived"):
+            client.wait_for_version(number, timeout=TIMEOUT)
+
+        studies.lung.archive_study("lung", undo=True, timeout=TIMEOUT)
+        assert client.fetch_version(timeout=TIMEOUT).number == number

@@ -42,7 +42,7 @@ class LocalOperator(Operator):
             sites, output_directory, weight_multiplier=weight_multiplier, timeout=timeout
         )
         service_directory = self.directory / nodes.MASK_SERVICE_DIRECTORY_NAME
-        if service_directory.is_dir():
+        if service_directory.is_dir() and not self.is_further_study:
             federation = read_record(self.directory / nodes.FEDERATION_FILE_NAME, Federation)
             assert federation.secure_aggregation
             default_limit = federation.secure_aggregation.local_weight_limit

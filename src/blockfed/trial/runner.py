@@ -6,8 +6,10 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from blockfed.bundles.bundle import Bundle
+from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.ledger import HoldReason
+from blockfed.model.operator_access import DEFAULT_STUDY_NAME
 from blockfed.model.schema import format_names
 from blockfed.operator.roster import RosterEntry
 from blockfed.protocol.activity import GET_SITE_ACTIVITY, SiteActivity
@@ -17,6 +19,8 @@ from blockfed.protocol.sites import UpdateState
 from blockfed.resources import count_cores
 from blockfed.site.code.job import JobOptions, JobProcess
 from blockfed.site.code.store import CodeStore
+from blockfed.site.privacy.mask_setup import set_policy_value
+from blockfed.site.privacy.policy import read_policy, write_default_policy
 from blockfed.trial.masks import LocalOperator
 
 POLL_SECONDS = 0.25
@@ -40,7 +44,7 @@ class TrialCode:
 
 class SiteJob:
     def __init__(self, directory: Path, is_read_only: bool, code: TrialCode) -> None:
-        self.name, self.is_read_only = directory.name, is_read_only
+        self.name, self.is_read_only = SiteDirectory(directory).root.name, is_read_only
         self.exit_status: int | None = None  # once the script has ended by itself
         self._store, self._code = CodeStore(directory), code
         self.log_path = self._store.log_path
@@ -87,13 +91,25 @@ def enroll_roster(
             operator.enroll_sites(
                 {entry.name: entry.modalities}, sites_directory, timeout=CALL_TIMEOUT_SECONDS
             )
-        elif not (sites_directory / entry.name).is_dir():
+        if not (sites_directory / entry.name).is_dir():
             raise ConfigurationError(
                 f"site {entry.name!r} exists, but not in {sites_directory}; rename it in the "
                 "roster, or create another federation with `blockfed init --directory trial`"
             )
         operator.update_site(**dict(entry), timeout=CALL_TIMEOUT_SECONDS)
-    return [SiteJob(sites_directory / e.name, e.is_read_only, code) for e in entries]
+        _allow_study(sites_directory / entry.name, operator.study_name)
+    paths = (SiteDirectory(sites_directory / entry.name, operator.study_name) for entry in entries)
+    return [
+        SiteJob(x.study_path, e.is_read_only, code) for x, e in zip(paths, entries, strict=True)
+    ]
+
+
+def _allow_study(site_directory: Path, study_name: str) -> None:
+    """The sites of a trial are its user's own."""
+    if study_name != DEFAULT_STUDY_NAME:
+        write_default_policy(site_directory)
+        if study_name not in (names := read_policy(site_directory).allowed_studies):
+            set_policy_value(site_directory, "allowed_studies", [*names, study_name])
 
 
 class Trial:

@@ -15,7 +15,7 @@ StudyOption = Annotated[
 ]
 # These commands and groups act on the enrollment or on the machines, which all studies share.
 SHARED_COMMANDS = (
-    *("init", "simulate", "gateway", "node", "operator", "authority", "cluster", "masks"),
+    *("init", "simulate", "gateway", "node", "operator", "authority", "cluster up", "masks"),
     *("site join", "site revoke", "site refresh", "site log", "site budget", "site mask-setup"),
     *("study create", "study list", "study compare", "study archive", "audit certificates"),
     "monitoring prometheus",

@@ -40,6 +40,7 @@ from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError
 from blockfed.server.replica.service import POLL_INTERVAL_SECONDS, Replica
 
 COUNT_KEY = PARENT_PREFIX + REVOCATION_COUNT_KEY
+ROSTER_FIELDS = "modalities", "weight_multiplier", "is_read_only"
 # They change the enrollment, so they must not succeed for one study alone.
 DEFAULT_STUDY_ENDPOINTS = (
     *(membership.ADD_SITES, membership.REVOKE_SITE, membership.REVOKE_SITES, MERGE_CHARGES),
@@ -142,6 +143,9 @@ class EnrollmentFollower:
             if old_site and old_site.credential_id != site.credential_id:
                 # The site was revoked and invited again since the last poll.
                 await revoke_sites(context, peer, SiteNames(names=(site.name,)))
+            elif old_site and any(getattr(old_site, x) != getattr(site, x) for x in ROSTER_FIELDS):
+                detail = f"site {site.name!r} is in this study; use `blockfed site update --study`"
+                raise RequestError(ErrorCode.BAD_REQUEST, detail)
         await add_sites(context, peer, SiteBatch(sites=tuple(sites)))
         context.request_reconcile()
         return Empty()

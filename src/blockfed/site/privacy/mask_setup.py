@@ -42,7 +42,7 @@ def set_up_masking(
     return peer.name, signing_key
 
 
-def set_policy_value(site_directory: Path, key: str, value: str | float) -> None:
+def set_policy_value(site_directory: Path, key: str, value: str | float | list[str]) -> None:
     """Set a top-level key of the policy file, and keep its other lines."""
     path = (site_directory / POLICY_FILE_NAME).resolve()  # it may be a link to a shared policy
     pattern = rf"""(?m)^[ \t]*["']?{key}\b.*\n?"""

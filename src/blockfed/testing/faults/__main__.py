@@ -81,8 +81,10 @@ def run_locally(
     further_names += REGION_FAULT_TYPES if regions else ()
     if secure_aggregation and (int8 or mixed):
         raise typer.BadParameter("--secure-aggregation excludes --int8 and --mixed")
-    if two_studies and (secure_aggregation or mixed or extended or combined):
-        raise typer.BadParameter("of the other kinds, --two-studies allows only --regions")
+    if two_studies and (secure_aggregation or extended or combined):
+        raise typer.BadParameter(
+            "of the other kinds, --two-studies allows only --regions and --mixed"
+        )
     if unknown_names := set(only or ()).difference(
         FAULT_TYPES, EXTENDED_FAULT_TYPES, further_names
     ):

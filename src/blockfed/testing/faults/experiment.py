@@ -122,6 +122,8 @@ class Experiment:
 
     def wait_for_continuous_steps(self) -> None:
         """Wait until a version holds, of each continuous site, a step that it took from now on."""
+        if self.second_study:
+            self.second_study.wait_for_continuous_steps()
         if not self.plan.probe.continuous_site_names:
             return
         list_uncounted_sites = self._follow_steps(is_unheld=False)

@@ -94,7 +94,7 @@ async def get_status(context: LeaderContext, _peer: Peer, _request: Empty) -> Cl
         + _list_machine_alerts(context, replicas, lost_workers, mask_nodes),
     }
     return ClusterStatus(
-        federation=context.federation.name,
+        federation="/".join(filter(None, [context.federation.name, context.federation.study_name])),
         leader=context.leadership.replica,
         latest=state.latest,
         retained_versions=tuple(state.retained_versions),
