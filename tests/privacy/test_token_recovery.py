@@ -167,3 +167,17 @@ def test_tied_table_is_bit_identical_while_its_reader_advances(model, tmp_path):
         steps, _ = recover_tokens(cluster, model, sites, [2, 2, 2])
 
     assert {name for name, step in steps.items() if step.any()} == {"hidden.weight", "hidden.bias"}
+
+
+def test_loop_sends_nothing_without_consent_and_says_why(model, tmp_path, caplog):
+    with start_federation(model, tmp_path, trained_table=None) as cluster:
+        set_threshold(cluster, [], 0)
+
+        for training_round in join_federation(model, cluster.enroll_site("hospital")):
+            model(torch.zeros(2, 4, dtype=torch.long)).sum().backward()
+            torch.optim.SGD(model.parameters(), lr=0.1).step()
+            assert training_round.submit({"report": 2}) is None
+            break
+
+        assert not cluster.operator.get_record(cluster.close_round()).ledger.updates
+    assert "the example threshold is 0, and this site's minimum is 16,384" in caplog.text

@@ -9,7 +9,14 @@ from safetensors.numpy import load_file
 from blockfed import Client, Operator
 from blockfed.errors import BlockfedError
 from tests.cluster.federation import TIMEOUT
-from tests.studies.harness import allow_studies, assert_commits_mean, close_clients, submit_updates
+from tests.control.test_model_changes import restore_cluster
+from tests.studies.harness import (
+    TwoStudies,
+    allow_studies,
+    assert_commits_mean,
+    close_clients,
+    submit_updates,
+)
 from tests.support import run_blockfed, wait_until
 
 
@@ -124,3 +131,22 @@ def test_archiving_ends_a_waiting_sites_call_and_can_be_undone(studies):
 
         studies.lung.archive_study("lung", undo=True, timeout=TIMEOUT)
         assert client.fetch_version(timeout=TIMEOUT).number == number
+
+
+def test_all_replicas_are_lost_and_each_study_is_restored(tmp_path):
+    with TwoStudies(tmp_path) as studies:
+        directories = [studies.add_site(is_in_default=False) for _ in range(3)]
+        studies.run_command("backup", tmp_path / "default")
+        studies.run_command("backup", tmp_path / "lung", "--study=lung")
+
+        restore_cluster(studies.cluster, tmp_path / "default", 5)
+
+        assert "not started" in studies.run_command("study", "list")
+        offset = f"--port-offset={studies.cluster.reserve_port_offset()}"
+        studies.run_command(
+            "restore", tmp_path / "lung", "--study=lung", "--highest-version=5", offset
+        )
+        clients = studies.open_clients(directories, "lung")
+        assert_commits_mean(studies.lung, clients[0], submit_updates(clients, 0))
+        with Client(directories[0]) as client, pytest.raises(BlockfedError, match="not invited"):
+            client.fetch_version(timeout=TIMEOUT)

@@ -7,8 +7,10 @@ ClientHello to the study's process, over a Unix socket, and takes no further par
 
 import asyncio
 import contextlib
+import os
 import re
 import socket
+import stat
 import sys
 from collections.abc import Callable, Iterator
 
@@ -61,7 +63,10 @@ def receive_connections(
         with contextlib.suppress(OSError):
             client_hello, descriptors, _, _ = socket.recv_fds(channel, RECORD_BYTES, 1)
             for descriptor in descriptors:
-                serve_connection(socket.socket(fileno=descriptor), client_hello)
+                if stat.S_ISSOCK(os.fstat(descriptor).st_mode):
+                    serve_connection(socket.socket(fileno=descriptor), client_hello)
+                else:
+                    os.close(descriptor)
         close_channel(channel)
 
     async def accept_channels() -> None:
