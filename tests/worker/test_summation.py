@@ -145,6 +145,29 @@ def test_staged_sums_of_identical_terms_are_within_the_tolerance(group_sizes, pr
     assert measure_identical_error(total.values, len(members)) < MAX_SUM_ERROR
 
 
+@pytest.mark.parametrize("step_sizes", [[25] * 16, [50] * 16, [62] * 16, [500] + [33] * 15])
+def test_early_sums_and_later_batches_of_identical_terms_are_within_the_tolerance(step_sizes):
+    chunk = Chunk(0, "block", TensorKind.PARAMETER, "F32", 0, IDENTICAL_VALUES.nbytes, ())
+    weights, staging = {"block": IDENTICAL_WEIGHT}, Staging(1 << 30, 0, None)
+    term_count = sum(step_sizes)
+    members = [FoldMember(upload_id=SequenceId(1, i), weights=weights) for i in range(term_count)]
+
+    async def read_terms():
+        for member in members:
+            upload = staging.open_upload(SimpleNamespace(upload_id=member.upload_id))
+            await staging.add_chunk(upload, chunk, IDENTICAL_TERM[0], 0, lambda: None)
+        for start, stop in itertools.pairwise(itertools.accumulate(step_sizes, initial=0)):
+            await staging.add_early_sum(chunk, members[start:stop])
+        return await staging.read_terms(chunk, members)
+
+    [term] = asyncio.run(read_terms())
+    total = add_terms(None, [term])
+
+    for count in range(term_count, term_count + 50):
+        assert measure_identical_error(total.values, count) < MAX_SUM_ERROR
+        total = add_terms(total, [IDENTICAL_TERM])
+
+
 @pytest.mark.skipif(not has_fused_norm(Encoding.LOSSLESS), reason="no C extension")
 def test_predicted_sum_equals_the_sum_of_its_terms_unless_one_is_invalid():
     terms = [(encode_values(IDENTICAL_VALUES + i, Encoding.LOSSLESS), 0.3) for i in range(99)]

@@ -26,6 +26,7 @@ class Feature(Enum):
     PIPELINED_DOWNLOADS = (6, "a server reads a request that arrives during a download's reply")
     URGENT_UPDATES = 6, "an update that waits for no burst"
     CLOSING_BATCH = 6, "a batch without a backup"
+    DELEGATED_TERMS = 6, "payloads in place of a larger partial sum"
     EARLY_SUMS = 6, "summing uploads before their batch"
     THRESHOLD_CONSENT = (6, "a site's minimum example threshold")
     VERIFIED_STEPS = (6, "a second worker's verification of steps")

@@ -216,6 +216,9 @@ class ReadPartialSums(ShardCommand):
     """Asks a delegate for the weighted sum of its copies of each chunk."""
 
     members: tuple[FoldMember, ...]
+    # With `Feature.DELEGATED_TERMS`: a chunk may instead have one frame with an encoding for each
+    # of its members, in their order, if that takes fewer bytes.
+    accepts_terms: Annotated[bool, OMIT_IF_EMPTY] = False
 
     def list_chunk_indexes(self) -> list[int]:
         entries = (entry for member in self.members for entry in member.delegates.items())

@@ -7,14 +7,15 @@ from contextlib import contextmanager
 import numpy as np
 
 from blockfed.codec.kernels import Values, encode_values, view_bytes, view_values
-from blockfed.codec.summation import WeightedSum, add_terms, sum_terms
+from blockfed.codec.summation import Term, WeightedSum, add_terms, sum_terms
 from blockfed.concurrency import run_all
 from blockfed.model.codec import Encoding, Payload
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.schema import TensorKind
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Frame, Network
+from blockfed.protocol.rpc import Frame, FrameReader, Network
 from blockfed.protocol.sites import SequenceId
+from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.protocol.workers import (
     BACK_UP_ACCUMULATORS,
     READ_ACCUMULATORS,
@@ -31,7 +32,7 @@ from blockfed.protocol.workers import (
     WorkerInfo,
 )
 from blockfed.server.worker.accumulators import Accumulators
-from blockfed.server.worker.staging import Staging
+from blockfed.server.worker.staging import CHUNK_OVERHEAD_BYTES, TURN_BYTES, Staging
 from blockfed.transport.server_links import compute_congestion_seconds
 
 # TCP shares a link by streams. With one beside dozens of uploads, a batch would take seconds,
@@ -108,38 +109,48 @@ class Shard:
             )
 
     async def compact_uploads(self, command: Compact, staging: Staging) -> None:
-        if command.keeps_payloads:
-            await self._add_early_sums(command, staging)
-            return
-        delegated_indexes = {index for member in command.members for index in member.delegates}
-        for index in sorted(delegated_indexes.union(self.chunks)):
-            chunk = self._layout.chunks[index]
-            delegate_id = None if index in self.chunks else command.worker_id
-            if members := _select_members(chunk, command.members, delegate_id):
-                await staging.sum_chunks(command.group_id, chunk, members)
-                await asyncio.sleep(0)
-        upload_ids = {member.upload_id for member in command.members}
-        staging.remove_speculative_sums(upload_ids.__contains__)
-
-    async def _add_early_sums(self, command: Compact, staging: Staging) -> None:
-        """Omit the delegated chunks, whose sums could be larger than their payloads."""
-        for chunk in self.chunks.values():
-            if members := _select_members(chunk, command.members, None):
+        indexes = set(self.chunks)
+        if not command.keeps_payloads:  # a delegated chunk's sum could be larger than its payloads
+            indexes.update(index for member in command.members for index in member.delegates)
+        turn_bytes = 0
+        for chunk in (self._layout.chunks[index] for index in sorted(indexes)):
+            delegate_id = None if chunk.index in self.chunks else command.worker_id
+            if not (members := _select_members(chunk, command.members, delegate_id)):
+                continue
+            if command.keeps_payloads:
                 await staging.add_early_sum(chunk, members)
+            else:
+                await staging.sum_chunks(command.group_id, chunk, members)
+            turn_bytes += len(members) * (chunk.size + CHUNK_OVERHEAD_BYTES)
+            if turn_bytes >= TURN_BYTES:  # under load, each turn of the uploads takes as long
+                turn_bytes = 0
                 await asyncio.sleep(0)
+        if not command.keeps_payloads:
+            upload_ids = {member.upload_id for member in command.members}
+            staging.remove_speculative_sums(upload_ids.__contains__)
 
     async def compute_partial_sums(
         self, request: ReadPartialSums, staging: Staging
     ) -> AsyncIterator[Frame]:
         for index in request.list_chunk_indexes():
             chunk = self._layout.chunks[index]
-            terms = await staging.read_terms(
-                chunk, _select_members(chunk, request.members, request.worker_id)
-            )
-            yield Frame(index, sum_terms(terms).content)
+            members = _select_members(chunk, request.members, request.worker_id)
+            terms = await staging.read_terms(chunk, members)
+            if (
+                request.accepts_terms
+                and sum(len(payload.content) for payload, _ in terms) < chunk.size
+                and [weight for _, weight in terms] == [m.weights[chunk.block] for m in members]
+            ):
+                for payload, _ in terms:
+                    yield Frame(index, payload.content, payload.encoding)
+            else:
+                yield Frame(index, sum_terms(terms).content)
             await asyncio.sleep(0)
 
-    async def _read_partial_sums(self, command: Fold, delegate: WorkerInfo) -> dict[int, Payload]:
+    async def _read_partial_sums(
+        self, command: Fold, delegate: WorkerInfo
+    ) -> dict[int, list[Term]]:
+        """Return, by chunk index, the delegate's weighted sum or else the terms of that sum."""
         request = ReadPartialSums(
             sequence_id=command.sequence_id,
             worker_id=delegate.worker_id,
@@ -149,31 +160,47 @@ class Shard:
                 for m in command.members
                 if delegate.worker_id in m.delegates.values()
             ),
+            accepts_terms=supports_feature(delegate.protocol_version, Feature.DELEGATED_TERMS),
         )
-        sums = {}
+        terms: dict[int, list[Term]] = {}
         with _convert_peer_errors(delegate):
             async with self._network.download(
                 delegate.address, READ_PARTIAL_SUMS, request, self.peer_timeout
             ) as frames:
-                while header := await frames.read_header():
-                    values = view_values(await frames.read_payload())
-                    sums[header.index] = encode_values(values, self.sum_encoding)
-        if list(sums) != request.list_chunk_indexes():
-            detail = f"{delegate.address} did not send the requested partial sums"
-            raise RequestError(ErrorCode.MISSING_STATE, detail)
-        return sums
+                for index in request.list_chunk_indexes():
+                    chunk = self._layout.chunks[index]
+                    members = _select_members(chunk, request.members, delegate.worker_id)
+                    terms[index] = await self._read_delegated_terms(frames, chunk, members)
+                await frames.read_header()  # the end, after which the connection can be reused
+        return terms
+
+    async def _read_delegated_terms(
+        self, frames: FrameReader, chunk: Chunk, members: Iterable[FoldMember]
+    ) -> list[Term]:
+        terms: list[Term] = []
+        for member in members:
+            header = await frames.read_header()
+            if not header or header.index != chunk.index or (terms and not header.encoding):
+                detail = f"a delegate did not send its partial sum of chunk {chunk.index}"
+                raise RequestError(ErrorCode.MISSING_STATE, detail)
+            content = await frames.read_payload()
+            if header.encoding is None:
+                return [(encode_values(view_values(content), self.sum_encoding), 1)]
+            payload = Payload(header.encoding, chunk.value_count, content)
+            terms.append((payload, member.weights[chunk.block]))
+        return terms
 
     async def _fold_chunk(
         self,
         command: Fold,
         chunk: Chunk,
         staging: Staging,
-        partial_sums: Iterable[Mapping[int, Payload]],
+        partial_sums: Iterable[Mapping[int, list[Term]]],
     ) -> None:
         parent_id = command.parents.get(chunk.block)
         total = self._accumulators.get_sum(chunk, parent_id) if parent_id else None
         terms = await staging.read_terms(chunk, _select_members(chunk, command.members, None))
-        terms += [(sums[chunk.index], 1) for sums in partial_sums if chunk.index in sums]
+        terms += [term for part in partial_sums for term in part.get(chunk.index, ())]
         if terms:
             total = add_terms(total, terms)
         elif total is None:  # every chunk of a block has an accumulator at the block's head

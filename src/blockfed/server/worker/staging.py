@@ -24,7 +24,7 @@ from blockfed.server.worker.speculation import SpeculativeSums, StagedSum
 from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.storage.spill_file import SpilledPayload, SpillStore
 
-MEASUREMENT_TURN_BYTES = 200 << 20  # of float32, or about 20 ms; shorter turns delay the batch
+TURN_BYTES = 200 << 20  # of float32, or about 20 ms; shorter turns delay the batch
 CHUNK_OVERHEAD_BYTES = 32 << 10  # decoded in the time that the interpreter takes for a chunk
 
 
@@ -225,7 +225,7 @@ class Staging:
         for index, uploads in uploads_by_index.items():
             if weighted_sum := _measure_chunks(index, uploads, weight_factors):
                 sums[index] = weighted_sum
-            if (turn_bytes := turn_bytes + sizes[index]) >= MEASUREMENT_TURN_BYTES:
+            if (turn_bytes := turn_bytes + sizes[index]) >= TURN_BYTES:
                 turn_bytes = 0
                 await asyncio.sleep(0)
 
