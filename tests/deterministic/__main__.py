@@ -54,12 +54,13 @@ def main():
     run = run_combined_schedule if arguments.combined else run_schedule
     run = run_degraded_schedule if arguments.degraded else run
     run = run_delegated_schedule if arguments.delegated else run
-    run = run_burst_schedule if arguments.burst else run
     run = run_masked_schedule if arguments.masked else run
     run = run_revalidation_schedule if arguments.revalidation else run
     run = run_quarantine_schedule if arguments.quarantine else run
     run = run_steering_schedule if arguments.steering else run
     run = partial(run_region_schedule, is_masked=arguments.masked) if arguments.regions else run
+    if arguments.burst:
+        run = partial(run_burst_schedule, run=None if run is run_schedule else run)
     if arguments.trace:
         result = run(arguments.first_seed)
         print(*result.format_trace(), *result.failures, sep="\n")

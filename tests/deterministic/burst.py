@@ -29,7 +29,14 @@ COUNT_NAMES = (
 AIMED_STEPS = (workers.COMPACT.path, workers.PREPARE.path, workers.FOLD.path, workers.FINALIZE.path)
 
 
-def run_burst_schedule(seed):
+def run_burst_schedule(seed, run=None):
+    """`run` is another kind of schedule, which keeps its own configuration and scenario."""
+    with force_bursts(has_delegates=seed % 3 == 0) as counts:
+        result = (run or _run_plain_schedule)(seed)
+    return replace(result, counts=result.counts | {name: counts[name] for name in COUNT_NAMES})
+
+
+def _run_plain_schedule(seed):
     generator = random.Random(seed)
     config = draw_config(generator)
     rounds = config.settings.rounds.replace(close_when_complete=seed % 4 > 0)
@@ -38,9 +45,7 @@ def run_burst_schedule(seed):
         settings=config.settings.replace(rounds=rounds),
         cluster=config.cluster.replace(batch_size=generator.choice([1, 1, 2])),
     )
-    with force_bursts(has_delegates=seed % 3 == 0) as counts:
-        result = schedule.run_schedule(seed, config=config, scenario=_run_scenario)
-    return replace(result, counts=result.counts | {name: counts[name] for name in COUNT_NAMES})
+    return schedule.run_schedule(seed, config=config, scenario=_run_scenario)
 
 
 @contextlib.contextmanager

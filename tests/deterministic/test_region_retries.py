@@ -1,9 +1,13 @@
 """A repeated commit reveals no update of a site with `allowed_regions`."""
 
+import contextlib
+from unittest import mock
+
 import pytest
 
 from blockfed.protocol import replicas
 from blockfed.server.coordinator.rules.round import OpenRound
+from blockfed.server.coordinator.rules.uploads import UploadQueue
 from tests.deterministic.regions import create_region_config, run_with_regions
 from tests.deterministic.test_operator_commands import wait_for_record
 from tests.deterministic.test_persistence import get_context, set_paused
@@ -11,7 +15,7 @@ from tests.deterministic.test_persistence import get_context, set_paused
 LATE_SITE = "site-3"  # one of the four sites in "us"
 
 
-def run_repeated_commit(has_failover, allowed_regions):
+def run_repeated_commit(has_failover, allowed_regions, has_closing_batch=False):
     """Return the failures, and whether a site that uploads between two attempts joins the round."""
     ledgers = []
 
@@ -20,9 +24,16 @@ def run_repeated_commit(has_failover, allowed_regions):
         workload.is_calm, node = True, simulation.cluster.fabric.nodes[LATE_SITE]
         node.crash()
         await wait_for_record(simulation, 1)
+        if has_closing_batch:
+            stack.enter_context(mock.patch.object(UploadQueue, "is_batch_due", return_value=False))
         await set_paused(simulation, True)
         open_round = get_context(simulation).state_store.round
-        await simulation.wait_until(lambda: len(open_round.updates) == 6, "the others are accepted")
+
+        def count_sites():
+            uploads = open_round.table.uploads_by_site.values() if has_closing_batch else ()
+            return len(open_round.updates) + sum(bool(upload.completion) for upload in uploads)
+
+        await simulation.wait_until(lambda: count_sites() == 6, "the others are ready")
 
         leader, steps = simulation.cluster.find_leader(), set()
         simulation.cluster.fabric.step_observers.append(lambda step, *_: steps.add(step))
@@ -30,6 +41,8 @@ def run_repeated_commit(has_failover, allowed_regions):
             injector.fill_disk(replica, 25)
         await set_paused(simulation, False)
         await simulation.wait_until(lambda: replicas.VOTE.path in steps, "the sums have crossed")
+        assert len(open_round.updates) == (0 if has_closing_batch else 6)
+        stack.close()
         if has_failover:
             injector.crash_node(leader, 1)
         node.start()
@@ -40,13 +53,15 @@ def run_repeated_commit(has_failover, allowed_regions):
         await simulation.wait_until(lambda: update.is_committed, "the late update counts")
 
     config = create_region_config(allowed_regions=allowed_regions)
-    failures = run_with_regions(0, config, scenario).failures
+    with contextlib.ExitStack() as stack:
+        failures = run_with_regions(0, config, scenario).failures
     return failures, any(LATE_SITE in ledger.updates_by_site for ledger in ledgers)
 
 
 @pytest.mark.parametrize("has_failover", [False, True], ids=["same leader", "new leader"])
-def test_restricted_update_waits_for_the_next_round(has_failover):
-    assert run_repeated_commit(has_failover, {LATE_SITE: ("us",)}) == ([], False)
+@pytest.mark.parametrize("has_closing_batch", [False, True], ids=["recorded", "closing batch"])
+def test_restricted_update_waits_for_the_next_round(has_failover, has_closing_batch):
+    assert run_repeated_commit(has_failover, {LATE_SITE: ("us",)}, has_closing_batch) == ([], False)
 
 
 def test_unrestricted_update_joins_the_repeated_commit():

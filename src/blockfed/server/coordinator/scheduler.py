@@ -274,7 +274,7 @@ class RoundScheduler:
         accepted_sites: Collection[str] = state_store.round.updates
         if closing_sites:
             accepted_sites = {*accepted_sites, *closing_sites}
-        if state_store.round.reduced_update_ids or state_store.round.deferred_sites:
+        if state_store.round.has_started_reduction or state_store.round.deferred_sites:
             uploads = state_store.updates.uploads_by_site.values()
             self._context.schedule.excused_sites[None] = state_store.round.deferred_sites | {
                 upload.site for upload in uploads if not state_store.round.can_accept_upload(upload)

@@ -63,7 +63,8 @@ class OpenRound:
         self.sealed_sections: tuple[SectionId, ...] = ()
         self._sealed_group_names: dict[str, str] = {}  # by site: its group at the seal
         self.sealed_void_times: tuple[float, ...] = ()  # Unix times of the voids since the seal
-        # By site, once a commit has begun to send sums across regions: the updates in those sums.
+        self.has_started_reduction = False  # a commit has begun to send sums across regions
+        # By site: the recorded updates in those sums. A closing batch adds only unrestricted ones.
         self.reduced_update_ids: dict[str, str] = {}
         # Soft state: those whose voided updates conflict with others' `allowed_regions`.
         self.deferred_sites: set[str] = set()
@@ -104,7 +105,7 @@ class OpenRound:
 
     @property
     def may_defer_uploads(self) -> bool:
-        return self.is_sealed or bool(self.reduced_update_ids)
+        return self.is_sealed or self.has_started_reduction
 
     def can_accept_upload(self, upload: PendingUpload) -> bool:
         """Return False if `upload` must wait for the next round.
@@ -114,7 +115,7 @@ class OpenRound:
         """
         if self.is_sealed:
             return self.has_sealed_update(upload.site, upload.declaration)
-        return not self.reduced_update_ids or all(
+        return not self.has_started_reduction or all(
             self.reduced_update_ids.get(member.site) == member.declaration.update_id
             for member in (upload.compaction.members if upload.compaction else [upload])
             if member.allowed_regions
@@ -134,6 +135,7 @@ class OpenRound:
         if batch.voided_at:
             self.sealed_void_times += (batch.voided_at,)
         if batch.starts_reduction:
+            self.has_started_reduction = True
             self.reduced_update_ids = {site: u.update_id for site, u in self.updates.items()}
         if batch.discards_accumulators:
             self._discard_accumulators(batch)

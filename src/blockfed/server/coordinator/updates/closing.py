@@ -37,7 +37,6 @@ def select_closing_uploads(context: LeaderContext, cutoff: float | None) -> Clos
     if (
         not state_store.state.supports_feature(Feature.CLOSING_BATCH)
         or context.federation.secure_aggregation  # a seal makes its members final
-        or context.spans_regions
         or state_store.round.may_defer_uploads
         or state_store.round.deferred_sites
         or any(member.allowed_regions for member in table.members.values())  # it may void a group
