@@ -25,6 +25,8 @@ The options below were compared on paper, unless a row has a figure. Only those 
 | **etcd, in parts of 512 KiB** | A write is on a majority, a returning replica catches up, and the snapshot of each backup has it. The survivor's copy of etcd's values got one more prefix. |
 
 The price is a size limit: 8 MiB for a bundle, and 20 MiB for all retained archives. The tutorial's code has about 4 kB. The audit log keeps a digest forever, but not its files.
+An incompressible bundle of 8 MiB took 2.2 to 2.9 s to publish to three local replicas, and 0.07 to 0.11 s to fetch again, with 0.03 to 0.05 s of the leader's CPU (four runs, loaded machine).
+So 400 sites would cost the leader about 16 CPU seconds for the largest bundle; that was not run.
 
 ## How an update names its bundle
 
@@ -55,7 +57,8 @@ That applies only to a job that is stopped at that instant.
 ## Learning of a new bundle
 
 A long poll would hold one connection for good, and some hospitals' firewalls allow only one. **`site run` polls and closes its connection.** The leader sets the interval so that all sites together
-send 20 polls a second: 20 s at 400 sites. It confirms its leadership only if the answer has changed or a job is about to start, so idle polls write nothing to etcd but the dashboard's checkpoint.
+send 10 polls a second: 40 s at 400 sites. The first choice was 20 a second, which took 5.5% of a core of the leader in one run of 10 s, with a handshake for each.
+It confirms its leadership only if the answer has changed or a job is about to start, so idle polls write nothing to etcd but the dashboard's checkpoint.
 
 ## While a new bundle awaits approval
 
@@ -72,3 +75,5 @@ That exception is the loops' existing rule for SIGKILL. The run took 149 s and 6
 The tutorial's own study also ran once at 20 sites, with `join_federation` and the pretrained encoders. In its second round, three jobs got SIGKILL, the batch size changed with one publication and one
 signature, and the leader was killed. Round 2 counted 18 updates of the old bundle and 2 of the new, and rounds 3 and 4 counted 20 of the new one. Each of the 74 updates in the sites' egress logs counted exactly once.
 Round 1 was closed by hand with 14 sites, because the run's policies at first lacked `min_threshold_examples`. After the finish, each `site run` used 0.5% of a core and 89 MB, at one poll in 2 s.
+
+Four seeded bugs each failed a test: SIGKILL in place of SIGTERM at a change of the bundle, a signature without the federation, no comparison of the files with the digest, and trust in any signer.

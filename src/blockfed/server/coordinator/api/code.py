@@ -32,7 +32,7 @@ from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.state_store import StateStore
 from blockfed.server.coordinator.term import LeaderTerm
 
-POLLS_PER_SECOND = 20  # of all sites together; each needs a TLS handshake
+POLLS_PER_SECOND = 10  # of all sites together; each needs a TLS handshake
 REPORT_LIFETIME_POLL_COUNT = 3  # after these and the margin, `site run` counts as ended
 REPORT_LIFETIME_MARGIN_SECONDS = 120
 
