@@ -112,6 +112,8 @@ class UpdateSender:
         self._total_bytes = sum(chunk.max_upload_bytes for chunk in self._chunks)
         self._progress = Progress(self._total_bytes, on_progress)
         self._checksums = dict(checksums or {})
+        self._last_plan: UploadPlan | None = None
+        self._staged_addresses: dict[int, Address] = {}  # by chunk index, under that plan's grant
         self._outcome: Outcome | None = None
         self._is_suspended = False
         self._polling_changed = Signal()
@@ -238,7 +240,7 @@ class UpdateSender:
         staged_indexes: set[int] = set()
         errors = await run_transfers(
             self._leader.network,
-            group_by_owner(plan, self._chunks),
+            group_by_owner(plan, self._select_chunks(plan)),
             send_chunks,
             is_streamed=True,
             streams_per_worker=1 + self._total_bytes // MIN_STREAM_BYTES,
@@ -256,6 +258,24 @@ class UpdateSender:
             self.bytes_per_second = self._total_bytes / elapsed_seconds
         checksum = add_checksums(self._checksums.values())
         return Completion(upload_id=plan.grant.upload_id, checksum=checksum)
+
+    def _select_chunks(self, plan: UploadPlan) -> list[Chunk]:
+        """After a change of the routing, omit the chunks that their owners have confirmed.
+
+        The same routing again means that some chunk is missing, so every owner is then asked.
+        """
+        last_plan, self._last_plan = self._last_plan, plan
+        if not last_plan or last_plan.grant != plan.grant or last_plan.routing == plan.routing:
+            self._staged_addresses.clear()
+            return list(self._chunks)
+        chunks = []
+        for chunk in self._chunks:
+            if self._staged_addresses.get(chunk.index) == plan.routing.get_address(chunk.index):
+                self._progress.add_chunk(chunk.index, chunk.max_upload_bytes)
+            else:
+                self._staged_addresses.pop(chunk.index, None)
+                chunks.append(chunk)
+        return chunks
 
     async def _wait_until_obsolete(
         self, plan: UploadPlan, open_streams: OpenStreams, unreachable: list[Address]
@@ -293,8 +313,11 @@ class UpdateSender:
             reply = await network.call(address, LIST_STAGED_CHUNKS, plan.grant, timeout)
             staged_indexes.update(reply.chunk_indexes)
 
+        indexes = []
+
         async def generate_frames() -> AsyncIterator[Frame]:
             for chunk in chunks:
+                indexes.append(chunk.index)
                 if chunk.index not in staged_indexes:
                     yield plan.build_frame(chunk.index, await self._read_payload(chunk))
                 elif chunk.index not in self._checksums:  # staged by an earlier process
@@ -302,6 +325,7 @@ class UpdateSender:
                 self._progress.add_chunk(chunk.index, chunk.max_upload_bytes)
 
         await network.upload(address, STAGE_CHUNKS, plan.grant, generate_frames(), timeout)
+        self._staged_addresses.update(dict.fromkeys(indexes, address))
 
     async def _read_payload(self, chunk: Chunk) -> Payload:
         payload = await self._source.read_payload(chunk)

@@ -13,7 +13,7 @@ from blockfed.model.codec import Encoding
 from blockfed.model.config import ClusterConfig
 from blockfed.protocol.regions import DEFAULT_GROUP_NAME
 from blockfed.protocol.rpc import Address
-from blockfed.protocol.sites import Completion, Declaration, Grant, SequenceId, UpdateState
+from blockfed.protocol.sites import Completion, Declaration, Grant, Routing, SequenceId, UpdateState
 from blockfed.protocol.workers import FoldMember, StagedSummary
 
 MAX_BATCH_UPDATES = 1000  # bounds the size of a command, and the leader's time for one validation
@@ -109,6 +109,7 @@ class PendingUpload:
     progressed_at: float = 0  # the last staged or partly received chunk
     is_slow: bool = False
     is_resumed: bool = False
+    planned_routing: Routing | None = None  # of the last plan, before `avoided_workers`
     # Set when the site reports completion, and cleared if a worker lacks chunks.
     completion: Completion | None = None
     completed_at: float = 0

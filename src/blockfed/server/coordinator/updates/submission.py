@@ -162,7 +162,10 @@ def _advance_upload(
         is_awaited = not context.schedule.is_excused(upload.site)
         upload.is_confirmed = is_awaited and _is_confirmed(context, upload.site, upload.declaration)
         return UpdateStatus(state=UpdateState.WAITING)
-    completion = request.completion
+    planner = group.assignment.admission.delegate_planner
+    # If chunks have moved since the site's plan, a batch would only find that they are missing.
+    is_current = upload.planned_routing in (None, planner.get_routing(upload.delegates))
+    completion = request.completion if is_current else None
     if not upload.completion and completion and completion.upload_id == upload.grant.upload_id:
         context.completion_limiter.acquire_units(upload.site)
         context.updates.complete_upload(upload, completion, now)
@@ -174,8 +177,8 @@ def _advance_upload(
     # A stall check sets neither field. A different routing would make it abort the upload.
     if request.wait_while or request.unreachable_workers:
         upload.avoided_workers = context.avoided_workers[upload.site] = request.unreachable_workers
-    delegates = () if upload.avoided_workers else upload.delegates
-    routing = group.assignment.admission.delegate_planner.get_routing(delegates)
+    upload.planned_routing = planner.get_routing(upload.delegates)
+    routing = planner.get_routing(()) if upload.avoided_workers else upload.planned_routing
     plan = UploadPlan(
         grant=upload.grant,
         routing=routing.avoid_workers(upload.avoided_workers),
