@@ -8,7 +8,7 @@ from blockfed.protocol.rounds import RoundStatus
 from blockfed.site.rounds import RoundInfo, UploadTimer
 
 
-def sample_seconds_left(ingest_seconds):
+def sample_seconds_left(ingest_seconds, queue_seconds=0):
     random.seed(0)  # as every site's training script may do
     status = RoundStatus(
         latest_version=0,
@@ -19,6 +19,7 @@ def sample_seconds_left(ingest_seconds):
         max_staleness=1,
         min_base_version=0,
         ingest_seconds=ingest_seconds,
+        queue_seconds=queue_seconds,
     )
     info, timer = RoundInfo(status, time.monotonic()), UploadTimer(download_seconds=0)
     timer.record_upload(60, info)
@@ -32,6 +33,18 @@ def test_uploads_spread_over_the_ingest_time(ingest_seconds, window_seconds):
     assert starts[-1] == pytest.approx(5900, abs=50)
     assert starts[2000] == pytest.approx(5900 - window_seconds / 2, abs=250)
     assert starts[0] == pytest.approx(5900 - window_seconds, abs=50)
+
+
+@pytest.mark.parametrize(
+    ("ingest_seconds", "queue_seconds", "latest_start", "earliest_start"),
+    [(0, 500, 5400, 4900), (2000, 500, 5400, 3400), (9000, 9000, 4100, 2300)],
+)
+def test_uploads_start_before_the_leaders_queue_and_spread_over_it(
+    ingest_seconds, queue_seconds, latest_start, earliest_start
+):
+    starts = [sample_seconds_left(ingest_seconds, queue_seconds) for _ in range(2000)]
+
+    assert (max(starts), min(starts)) == pytest.approx((latest_start, earliest_start), abs=50)
 
 
 @pytest.mark.parametrize(("upload_seconds", "lead_seconds"), [(150, 235), (600, 310), (1, 100)])

@@ -26,6 +26,7 @@ class RoundStatus(Record):
     min_base_version: Count  # the last rollback's version
     max_local_epochs: dict[str, PositiveNumber] = {}  # by block, if it has a limit
     ingest_seconds: FiniteFloat = 0  # that the workers need to receive every site's update
+    queue_seconds: FiniteFloat = 0  # that the leader needs to accept every site's update
     is_finished: bool = False  # implies `is_paused`
     evaluation_requests: Annotated[tuple[RequestedEvaluation, ...], OMIT_IF_EMPTY] = ()  # open ones
     last_counted_base: Annotated[Count | None, OMIT_IF_NONE] = None  # of the calling site

@@ -57,8 +57,8 @@ class PauseLog:
 class UploadTimer:
     """Estimates the time from the start of an update until it is accepted.
 
-    Each update also starts earlier by a random part of the time that the workers need for all
-    sites' updates, so that these arrive at a rate that the workers sustain.
+    Each update also starts earlier by the leader's expected queue time, and by a random part of the
+    time that the servers need for all sites' updates, so that these arrive at a sustainable rate.
     """
 
     def __init__(self, download_seconds: float, site_directory: Path | None = None) -> None:
@@ -98,9 +98,11 @@ class UploadTimer:
         """Return the time until an update from `base_version` must start to meet its deadline."""
         if info.status.latest_version > base_version:
             return 0
-        duration_seconds = info.status.duration_seconds
-        window_seconds = min(info.status.ingest_seconds, MAX_STAGGER_FRACTION * duration_seconds)
-        lead_seconds = self.compute_lead_seconds(duration_seconds) + self._stagger * window_seconds
+        status, max_seconds = info.status, MAX_STAGGER_FRACTION * info.status.duration_seconds
+        queue_seconds = min(status.queue_seconds, max_seconds / 2)
+        window_seconds = min(max(status.ingest_seconds, queue_seconds), max_seconds - queue_seconds)
+        lead_seconds = self.compute_lead_seconds(status.duration_seconds)
+        lead_seconds += queue_seconds + self._stagger * window_seconds
         return max(info.seconds_to_deadline - lead_seconds, 0)
 
     def compute_lead_seconds(self, duration_seconds: float) -> float:

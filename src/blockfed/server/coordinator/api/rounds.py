@@ -7,6 +7,10 @@ from blockfed.protocol.rounds import RoundRequest, RoundStatus
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.server.coordinator.context import LeaderContext
 
+# Twice the leader's CPU time for each site; see journal/home-workers.md. A site's later leads also
+# include the waits that it has measured.
+QUEUE_SECONDS_PER_SITE = 5e-3
+
 
 async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -> RoundStatus:
     if peer.role is Role.SITE:
@@ -42,5 +46,6 @@ async def get_round(context: LeaderContext, peer: Peer, request: RoundRequest) -
             state.evaluation_changes.get_open_requests(state.latest.number).values()
         ),
         ingest_seconds=ingest_seconds,
+        queue_seconds=QUEUE_SECONDS_PER_SITE * len(context.state_store.training_sites),
         last_counted_base=bases.get(peer.name) if peer.role is Role.SITE else None,
     )
