@@ -25,7 +25,7 @@ from blockfed.protocol.home.messages import (
 from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request
-from blockfed.protocol.sites import HomeRoute, Routing, RoutingReply, SubmitRequest
+from blockfed.protocol.sites import HomeRoute, Routing, RoutingReply, SubmitRequest, VersionRequest
 from blockfed.transport.http.client import OutgoingRelayRequest
 from blockfed.transport.http.framing import decode_message
 
@@ -93,6 +93,8 @@ class HomeClient:
             request = await prepare_request()
             if hasattr(request, "regions") and _get_nearest_region(request) != self._nearest_region:
                 return None  # the leader's reply names a worker in that region
+            if _is_stall_check(request) and not route.retry_seconds:
+                return None  # this worker may be the cause, and the leader has time for few sites
             if isinstance(request, SubmitRequest) and address in request.unreachable_workers:
                 continue
             try:
@@ -163,6 +165,16 @@ class HomeClient:
             seconds = max(2 * previous.duration_seconds, MIN_SUSPENSION_SECONDS)
             seconds = min(seconds, MAX_SUSPENSION_SECONDS)
             self._suspensions[address] = _Suspension(now + seconds, seconds, is_silent)
+
+
+def _is_stall_check(request: Record) -> bool:
+    """Return whether `request` only asks for the current routing of a transfer."""
+    if isinstance(request, SubmitRequest):
+        return not (request.wait_while or request.completion)
+    return isinstance(request, VersionRequest) and None not in (
+        request.number,
+        request.known_digest,
+    )
 
 
 def _get_nearest_region(request: Record) -> tuple[str, ...]:
