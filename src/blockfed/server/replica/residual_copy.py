@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from dataclasses import dataclass, field
 
 from blockfed.concurrency import cancel_tasks, run_all
@@ -11,13 +11,14 @@ from blockfed.model.manifest import VersionId
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import ResidualReply, ResidualReport, StoreResiduals
-from blockfed.protocol.rpc import Network, Peer
+from blockfed.protocol.rpc import FrameReader, Peer
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import READ_RESIDUALS, ReadResiduals, WorkerInfo
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.chunk_writer import ChunkWriter, open_chunk_writer
 from blockfed.server.replica.packs import PackItem
 from blockfed.server.replica.version_copy import download_payloads
+from blockfed.transport.bulk_reader import BulkReader
 from blockfed.transport.download import ChunkDownloader
 
 POLL_SECONDS = 2
@@ -32,7 +33,7 @@ class ResidualCopier:
     """Runs one job at a time, which continues after the coordinator stops waiting."""
 
     chunks: ChunkStore
-    network: Network
+    reader: BulkReader
     downloader: ChunkDownloader
     # Returns a version's residual digests once this replica retains it, or else raises.
     wait_for_version: Callable[[VersionId], Awaitable[Collection[Digest]]]
@@ -112,13 +113,19 @@ class ResidualCopier:
     async def _read_residuals(
         self, worker: WorkerInfo, request: ReadResiduals, missing: set[Digest], writer: ChunkWriter
     ) -> None:
-        address, timeout = worker.address, self.downloader.timeout
-        async with self.network.download(address, READ_RESIDUALS, request, timeout) as frames:
+        async def parse_frames(frames: FrameReader) -> AsyncIterator[PackItem]:
             while (header := await frames.read_header()) and header.index < len(request.digests):
                 digest, content = request.digests[header.index], await frames.read_payload()
-                if await asyncio.to_thread(compute_digest, content) != digest:
+                if compute_digest(content) != digest:
                     raise RequestError(ErrorCode.UNAVAILABLE, f"residual {digest} arrived corrupt")
-                if digest in missing:
-                    missing.remove(digest)
-                    await writer.add_item(PackItem(digest, content))
-                await self.wait_for_turn()
+                yield PackItem(digest, content)
+
+        async def store_item(item: PackItem) -> None:
+            if item.digest in missing:
+                missing.remove(item.digest)
+                await writer.add_item(item)
+            await self.wait_for_turn()
+
+        await self.reader.read_items(
+            worker.address, READ_RESIDUALS, request, parse_frames, store_item
+        )

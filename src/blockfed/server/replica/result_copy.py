@@ -6,19 +6,20 @@ and downloads what is missing. See journal/commit-path.md.
 
 import asyncio
 import logging
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 from pydantic import ValidationError
 
 from blockfed.concurrency import cancel_tasks, run_all
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.rpc import Address, FrameReader
 from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.workers import READ_RESULTS, AccumulatorSource, ReadResults, ResultHeader
 from blockfed.server.replica.chunk_store import ChunkStore
 from blockfed.server.replica.chunk_writer import ChunkWriter, open_chunk_writer
 from blockfed.server.replica.packs import PackItem, StepLink
+from blockfed.transport.bulk_reader import BulkReader
 
 logger = logging.getLogger(__name__)
 
@@ -29,8 +30,7 @@ class ResultCopy:
     def __init__(
         self,
         chunks: ChunkStore,
-        network: Network,
-        timeout: float,
+        reader: BulkReader,
         sequence_id: SequenceId,
         sources: Sequence[AccumulatorSource],
     ) -> None:
@@ -38,8 +38,7 @@ class ResultCopy:
         self.digests: set[Digest] = set()  # of the payloads and of the steps' results
         self.unreachable_sources: set[Address] = set()  # since `wait_for_files` was called
         self._chunks = chunks
-        self._network = network
-        self._timeout = timeout
+        self._reader = reader
         self._sequence_id = sequence_id
         self._change_times: dict[str, int] = {}  # of the synced files, by name
         self._task = asyncio.create_task(self._copy_results(sources))
@@ -72,26 +71,30 @@ class ResultCopy:
             worker_id=source.worker.worker_id,
             chunk_indexes=source.chunk_indexes,
         )
+
+        async def store_item(item: PackItem) -> None:
+            self.digests |= {item.digest, item.link.result_digest if item.link else item.digest}
+            await writer.add_item(item)
+
         try:
-            async with self._network.download(
-                address, READ_RESULTS, request, self._timeout
-            ) as frames:
-                while await frames.read_header():
-                    header = ResultHeader.decode(bytes(await frames.read_payload()))
-                    if await frames.read_header():
-                        await self._store_payload(header, await frames.read_payload(), writer)
+            await self._reader.read_items(
+                address, READ_RESULTS, request, _parse_results, store_item
+            )
         except (RequestError, ValidationError) as error:
             logger.info("cannot read the new steps of %s before the vote: %s", address, error)
             if isinstance(error, RequestError) and error.code is ErrorCode.UNREACHABLE:
                 self.unreachable_sources.add(address)
 
-    async def _store_payload(
-        self, header: ResultHeader, content: memoryview, writer: ChunkWriter
-    ) -> None:
-        digest, step = header.digest, header.step
-        item = PackItem(digest, content)
-        if step:
-            item = PackItem(step.digest, content, StepLink(step.encoding, step.base_digest, digest))
-        if compute_digest(content) == item.digest:
-            self.digests |= {digest, item.digest}
-            await writer.add_item(item)
+
+async def _parse_results(frames: FrameReader) -> AsyncIterator[PackItem]:
+    """Yield the payloads that have the digest in their header."""
+    while await frames.read_header():
+        header = ResultHeader.decode(bytes(await frames.read_payload()))
+        if not await frames.read_header():
+            return
+        item = PackItem(header.digest, await frames.read_payload())
+        if step := header.step:
+            link = StepLink(step.encoding, step.base_digest, header.digest)
+            item = PackItem(step.digest, item.content, link)
+        if compute_digest(item.content) == item.digest:
+            yield item

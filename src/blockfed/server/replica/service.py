@@ -53,6 +53,7 @@ from blockfed.server.replica.retained_versions import RetentionRecorder
 from blockfed.server.replica.tunnel_targets import TunnelTargets
 from blockfed.server.replica.version_store import VersionStore
 from blockfed.storage.disk_monitor import DiskMonitor
+from blockfed.transport.bulk_reader import BulkReader
 from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.file_limit import FileLimit
 from blockfed.transport.rerouting import OpenTunnel
@@ -127,8 +128,9 @@ class Replica:
         self._version_store = VersionStore(
             federation.layout, self._chunks, records, self.history, downloader
         )
+        self._bulk_reader = reader = BulkReader(network, timeout)
         self._residuals = ResidualCopier(
-            self._chunks, network, downloader, self._wait_for_residual_digests, self._wait_for_vote
+            self._chunks, reader, downloader, self._wait_for_residual_digests, self._wait_for_vote
         )
         self._frozen_base = FrozenBaseStore(federation.layout.schema, self._chunks, downloader)
         self._version_before_read = self.history.highest_version  # which `state` must include
@@ -189,6 +191,7 @@ class Replica:
             await cancel_tasks([self._vote_job.task] if self._vote_job else [])
             await self._version_store.cancel_result_copy()
             await self._residuals.cancel_jobs(math.inf)
+            await self._bulk_reader.close()
 
     async def _follow_state(self) -> NoReturn:
         """Register this process, and only then read: every commit by an earlier vote is seen."""
@@ -373,7 +376,7 @@ class Replica:
             self._finalization_id = request.sequence_id
             sources = tuple(s for s in request.sources if s.worker.region == self.region)
             await self._version_store.start_result_copy(
-                request.replace(sources=sources), self._network
+                request.replace(sources=sources), self._bulk_reader
             )
         return Empty()
 

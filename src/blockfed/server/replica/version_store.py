@@ -22,7 +22,7 @@ from blockfed.model.record import Digest
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.replicas import CopyResults
-from blockfed.protocol.rpc import Address, Network
+from blockfed.protocol.rpc import Address
 from blockfed.protocol.sites import Routing
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.history import MissingRecordError
@@ -45,6 +45,7 @@ from blockfed.server.replica.version_copy import (
     download_payloads,
     list_revisions,
 )
+from blockfed.transport.bulk_reader import BulkReader
 from blockfed.transport.download import ChunkDownloader
 
 MAX_PARALLEL_SNAPSHOTS = 4  # which leaves threads for a vote
@@ -117,7 +118,7 @@ class VersionStore:
         async with self._collection_lock:
             self._reservations |= dict.fromkeys(digests, get_monotonic_time() + RESERVATION_SECONDS)
 
-    async def start_result_copy(self, request: CopyResults, network: Network) -> None:
+    async def start_result_copy(self, request: CopyResults, reader: BulkReader) -> None:
         """Start to copy the new steps of the large chunks whose base is verified."""
         previous, self._result_copy, bases = self._result_copy, None, self._bases
         sources = [
@@ -126,9 +127,7 @@ class VersionStore:
             if (indexes := tuple(filter(bases.has_large_chunk, source.chunk_indexes)))
         ]
         if sources and bases.version_number == request.number - 1:
-            self._result_copy = ResultCopy(
-                self._chunks, network, self._downloader.timeout, request.sequence_id, sources
-            )
+            self._result_copy = ResultCopy(self._chunks, reader, request.sequence_id, sources)
         if previous:
             await previous.cancel_copy()
 
