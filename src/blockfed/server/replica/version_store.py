@@ -109,6 +109,7 @@ class VersionStore:
         self._first_number = math.inf  # older versions got their snapshots before this process
         # Each version whose due snapshots are written, and whether it was archived by then.
         self._snapshotted_versions: set[tuple[int, bool]] = set()
+        self._snapshotted_corrupt_count = 0  # the store's, when the archived ones were checked
         self._compacted_number: int | None = None  # the latest version at the last compaction
         self._bases = VerifiedBases(chunks, -1, {})
         self._result_copy: ResultCopy | None = None  # for the candidate that follows `_bases`
@@ -217,7 +218,6 @@ class VersionStore:
             try:
                 if digests := retained[number].chunk_digests.intersection(missing_digests):
                     self._stored_numbers.discard(number)
-                    self._snapshotted_versions.discard((number, True))  # a repair may store steps
                     record = await self._history.read_version(number)
                     await self._copy_chunks(record, digests, None)
                 self._stored_numbers.add(number)
@@ -245,6 +245,11 @@ class VersionStore:
         numbers = self._archived_numbers.union(n for n in self._retained if n >= self._first_number)
         versions = {(number, number in self._archived_numbers) for number in numbers}
         self._snapshotted_versions &= versions
+        if self._chunks.corrupt_count != self._snapshotted_corrupt_count:  # a chain may replace one
+            self._snapshotted_versions = {
+                item for item in self._snapshotted_versions if not item[1]
+            }
+            self._snapshotted_corrupt_count = self._chunks.corrupt_count
         try:
             for number, is_archived in sorted(versions - self._snapshotted_versions, reverse=True):
                 if number in self._stored_numbers:

@@ -169,6 +169,9 @@ class Probe(Record):
         tensors: Tensors = {f"{PRIVATE_BLOCK}.weight": np.zeros(64, np.float32)}
         for block in BLOCK_MODALITIES:
             patterns = generator.integers(-8, 9, (self.chunk_count + 1, self.pattern_size)) / 8
+            # Ternary steps could make all trained values exact in bfloat16, from which a site would
+            # infer that it has rounded its base. See journal/input-rounding.md.
+            patterns += 2.0**-15 * (self.encodings.download == "ternary")
             if block not in self.appended_blocks[extension_count:]:
                 tensors |= self._expand_patterns(block, patterns)
         if self.has_frozen_base:
