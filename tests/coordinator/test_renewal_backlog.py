@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -10,9 +11,10 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from blockfed.concurrency import cancel_tasks
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.membership import SigningRequest
+from blockfed.protocol.membership import SigningRequest, SiteRecord, SiteState
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.server.coordinator.api.certificates import renew_certificate
+from blockfed.server.coordinator.term import LeaderTerm
 from tests.coordinator.test_store_limits import CheckedLeadership, create_state_store
 from tests.virtual_time import run_in_virtual_time
 
@@ -30,6 +32,7 @@ class Renewals:
     def __init__(self):
         self.state_store = create_state_store(SlowLeadership())
         self._context = mock.AsyncMock(state_store=self.state_store, request_reconcile=mock.Mock())
+        self._context.find_enrollment = partial(LeaderTerm.find_enrollment, self._context)
         self._authority = mock.Mock(generation=0, sign_replacement=lambda *_: b"certificate")
         key = ec.generate_private_key(ec.SECP256R1()).public_key()
         pem = key.public_bytes(
@@ -40,7 +43,8 @@ class Renewals:
     def start_renewal(self, index):
         expires_at = int(time.time()) + 3600
         peer = Peer(Role.SITE, f"s{index}", f"{index}", key_id=f"old{index}", expires_at=expires_at)
-        self.state_store.sites[peer.name] = mock.Mock(credential_id=peer.credential_id)
+        site = SiteRecord(name=peer.name, credential_id=peer.credential_id, modalities=())
+        self.state_store.registry[peer.name] = site
         renewal = renew_certificate(self._authority, self._context, peer, self._request)
         return asyncio.create_task(renewal)
 
@@ -85,7 +89,8 @@ def test_site_that_is_revoked_while_it_waits_gets_no_certificate():
         renewals = Renewals()
         first, second = map(renewals.start_renewal, range(2))
         await asyncio.sleep(WRITE_SECONDS / 2)
-        del renewals.state_store.sites["s1"]
+        registry = renewals.state_store.registry
+        registry["s1"] = registry["s1"].replace(state=SiteState.REVOKED)
 
         await first
         with pytest.raises(RequestError, match="revoked"):

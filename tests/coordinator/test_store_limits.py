@@ -264,12 +264,14 @@ def test_init_refuses_too_many_chunks(tmp_path):
         'name = "a"\ncluster.chunk_bytes = 512\nblocks = [{name = "b", tensors = ["w"]}]'
     )
     save_file({"w": np.zeros(128 * 4, np.float32)}, model_path)
+    member = mock.Mock(address=mock.Mock(node="replica-0"))
 
     with (
         mock.patch("blockfed.server.cluster.initialize.MAX_CHUNK_COUNT", 3),
         pytest.raises(ConfigurationError, match=r"4 chunks.*raise cluster\.chunk_bytes=512"),
     ):
-        initialize_federation(config_path, model_path, tmp_path / "out", [mock.Mock()], [])
+        initialize_federation(config_path, model_path, tmp_path / "out", [member], [])
+    assert not (tmp_path / "out").exists()
 
 
 def add_replaced_keys(state, key_count, expires_at):

@@ -18,6 +18,7 @@ from blockfed.protocol.errors import ErrorCode
 from blockfed.protocol.membership import REVOKE_SITE, SiteName
 from blockfed.protocol.rpc import Endpoint, Frame, GetEndpoint, Peer, Role
 from blockfed.protocol.sites import LIST_STAGED_CHUNKS, STAGE_CHUNKS, SUBMIT_UPDATE, SubmitRequest
+from blockfed.protocol.studies.catalog import INVITE_SITES
 from blockfed.security.authority import CertificateAuthority
 from blockfed.server.metadata import peers
 from blockfed.transport.http.versioning import VERSION_QUERY
@@ -37,6 +38,7 @@ SITE_PATHS = {
     "/v1/update/find",
     "/v1/masking",
     "/v1/home",
+    "/v1/study/open",
     *("/v1/profile", "/v1/version", "/v1/version/lease", "/v1/update", "/v1/chunks", "/v1/renew"),
     "/v1/budget/merge",
     "/v1/statistics",
@@ -130,7 +132,7 @@ def test_hospital_reaches_no_operator_or_node_endpoint(cluster, site, role, perm
     authority = CertificateAuthority(cluster.federation_directory / "authority")
     authority.issue_credentials(Peer(role, peer.name, peer.credential_id), site)
     methods = list_methods_by_path()
-    paths = methods.keys() - permitted_paths
+    paths = methods.keys() - permitted_paths - {INVITE_SITES.path}  # see tests/studies
     assert {"/v1/operator/rollback", "/v1/worker/fold", "/v1/etcd/admit"} < paths
 
     for path in paths:

@@ -17,6 +17,7 @@ from blockfed.protocol.relay import RELAY, RelayRequest
 from blockfed.protocol.rounds import GET_ROUND
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.statistics import REPORT_STATISTICS, StatisticsReport
+from blockfed.protocol.studies.catalog import INVITE_SITES
 from blockfed.protocol.study import REPORT_ERROR, ErrorReport
 from tests.cluster.federation import TIMEOUT
 from tests.studies.harness import allow_studies
@@ -138,6 +139,12 @@ def test_worker_refuses_each_call_of_another_studys_site(studies, target):
     served = [error for error in errors if error is None or error.code is not ErrorCode.NOT_FOUND]
     assert served
     assert all(error and "no registration" in error.detail for error in served)
+
+
+def test_site_cannot_invite_itself(studies):
+    with Session(enroll_site(studies, "default")) as session:
+        for address in studies.lung.list_replicas(TIMEOUT):
+            assert call_node(session, address, INVITE_SITES, Empty()).code is ErrorCode.FORBIDDEN
 
 
 def test_client_can_neither_open_nor_detect_another_study(studies, target):
