@@ -1,17 +1,27 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
 from blockfed.client.early_connections import EarlyConnector
 from blockfed.concurrency import get_monotonic_time, run_all
 from blockfed.protocol.rpc import Address
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.links.connection_limit import MIN_SPARE_SLOT_COUNT
 from blockfed.transport.links.stream_count import INITIAL_STREAM_COUNT
 from blockfed.transport.threaded import ThreadedNetwork
 from blockfed.transport.transfers import prepare_transfers, run_transfers
-from tests.transport.harness import EXPECTED_RESULTS, Relay, Text, send_request, start_pair
+from tests.transport.harness import (
+    EXPECTED_RESULTS,
+    SITE,
+    Relay,
+    Text,
+    issue_credentials,
+    send_request,
+    start_pair,
+)
 from tests.virtual_time import run_in_virtual_time
 
 
@@ -113,6 +123,24 @@ def test_ended_attempt_leaves_no_slot_and_no_limit(tmp_path, end):
             return await send_request(network, relay.address, "call")
 
     assert asyncio.run(run()) == EXPECTED_RESULTS["call"]
+
+
+def test_site_under_a_limit_does_not_ask_for_the_deadline(tmp_path):
+    network = HttpNetwork(issue_credentials(tmp_path, SITE))
+    set_long_path(network)
+    network.pool.limiter.set_limit(1)
+    leader = SimpleNamespace(network=network, load_factor=1, call=AsyncMock())
+
+    async def wait_for_version():
+        connector = EarlyConnector(leader)
+        connector.worker_addresses = [Address(node="worker", host="127.0.0.1", port=1)]
+        connector.start_waiting()
+        await asyncio.sleep(600)
+        connector.stop_waiting()
+
+    run_in_virtual_time(wait_for_version())
+
+    leader.call.assert_not_called()
 
 
 @pytest.mark.parametrize(

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from blockfed.protocol.errors import RequestError
 from blockfed.protocol.rounds import GET_ROUND, RoundRequest
 from blockfed.protocol.rpc import Address
+from blockfed.transport.http.client import HttpNetwork
 from blockfed.transport.http.pool import IDLE_TIMEOUT_SECONDS
 from blockfed.transport.leader import LeaderClient
 from blockfed.transport.transfers import prepare_transfers
@@ -42,9 +43,11 @@ class EarlyConnector:
             self._task = None
 
     def _is_worthwhile(self) -> bool:
-        leader = self._leader
-        is_known = bool(self.worker_addresses)
-        return is_known and leader.load_factor <= 1 and leader.network.has_long_path()
+        network = self._leader.network
+        if not self.worker_addresses or self._leader.load_factor > 1:
+            return False
+        is_limited = isinstance(network, HttpNetwork) and network.pool.limiter.has_known_limit
+        return network.has_long_path() and not is_limited  # the deadline would cost a connection
 
     async def _connect_for_downloads(self) -> None:
         while True:
