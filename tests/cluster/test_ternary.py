@@ -174,3 +174,27 @@ def test_restore_after_an_extension_keeps_every_residual(cluster, tmp_path):
     commit_deltas(cluster, {"new": DELTA}, "new")
     np.testing.assert_allclose(fetch_tensors(cluster)[WEIGHT], expected, 0, 1e-7)
     np.testing.assert_allclose(fetch_tensors(cluster)["new"], 2 * DELTA, 0, 1e-7)
+
+
+def test_restore_without_a_residual_records_its_loss(cluster, tmp_path):
+    set_encodings(cluster, "lossless", "ternary")
+    number, [replica] = commit_deltas(cluster, {WEIGHT: DELTA}), cluster.replicas
+    expected, chunks = fetch_tensors(cluster)[WEIGHT] + DELTA, get_chunks(cluster, number)
+    positions = tuple(index for index, chunk in enumerate(chunks) if chunk.residual_digest)
+    backup = tmp_path / "backup"
+    run_blockfed("backup", backup, "--directory", cluster.federation_directory, check=True)
+    for index in positions:
+        (backup / "chunks" / chunks[index].residual_digest).unlink()
+    for node in cluster.nodes:
+        node.kill()
+    replica.data_directory.rename(tmp_path / "lost")
+    run_blockfed("restore", backup, replica.directory, f"--highest-version={number}", check=True)
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_ready()
+
+    set_encodings(cluster, "lossless")
+    number = commit_deltas(cluster, {WEIGHT: DELTA})
+
+    assert cluster.operator.get_record(number).ledger.lost_residuals == {"trunk": positions}
+    np.testing.assert_allclose(fetch_tensors(cluster)[WEIGHT], expected, 0, 1e-7)

@@ -47,6 +47,7 @@ def test_restored_version_keeps_the_cumulative_fields_of_the_ledger():
     assert {name: getattr(record.ledger, name) for name in cumulative_fields} == cumulative_fields
     assert record.ledger.earlier_holds == holds
     other_fields = {"updates", "blocks", "earlier_holds", "metrics", "evaluations", "actions"}
+    other_fields.add("lost_residuals")
     unused_fields = {"sample_bases", "norm_drifts"}
     assert Ledger.model_fields.keys() == cumulative_fields.keys() | other_fields | unused_fields
 

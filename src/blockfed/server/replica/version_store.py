@@ -154,7 +154,7 @@ class VersionStore:
         if routing and bases.version_number == record.manifest.number - 1:
             chains = await asyncio.to_thread(bases.select_unchanged_chains)
         vote = VoteInputs(not is_early, chains, frozenset(verified_indexes), result_copy)
-        digests = record.chunk_digests | record.residual_digests
+        digests = record.chunk_digests | (record.residual_digests if routing else frozenset())
         if late_residual_indexes:
             chunks = record.manifest.index_chunks(self._layout)
             for index in late_residual_indexes:
@@ -168,6 +168,8 @@ class VersionStore:
             await self._copy_steps(
                 {digest: routing.get_address(content.lossy_steps[digest]) for digest in new_steps}
             )
+        else:  # a restored version may lack residuals, whose loss the next round records
+            await self._copy_steps(dict.fromkeys(record.residual_digests))
         await asyncio.to_thread(self._records.write_candidate, record)
         if not is_early:
             self._stored_numbers.add(record.manifest.number)
