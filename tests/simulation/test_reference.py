@@ -3,9 +3,10 @@
 import numpy as np
 import pytest
 
-from blockfed.aggregation.optimizers import advance_chunk
+from blockfed.aggregation.optimizers import ChunkStep, advance_chunk
 from blockfed.codec.kernels import add_rounded_products, fold_payloads, view_bytes
 from blockfed.codec.masked import compute_scale
+from blockfed.model.codec import Encoding
 from blockfed.model.config import EncodingConfig
 from blockfed.simulation.federation import build_layout
 from blockfed.simulation.population import build_sites
@@ -192,7 +193,7 @@ def test_ternary_rounds_fail_only_with_a_missing_site_or_a_wrong_residual(
                 [table.generate_payload(s.index, number - 1, chunk) for s in members], weights
             )
             arguments = LAYOUT.blocks[chunk.block].config, chunk, values, (), total, sum(weights)
-            step = advance_chunk(*arguments, "ternary", residual * residual_factor)
+            step = advance_chunk(*arguments, Encoding.TERNARY, residual * residual_factor)
             states[chunk.index] = step.values, step.residual
         samples = sample_chunks(reference, [values for values, _ in states])
         return list(
@@ -249,3 +250,35 @@ def test_initial_values_are_the_same_in_any_slicing():
     assert np.array_equal(
         whole[4_800_000:], TABLE.generate_initial_values("a", 4_800_000, 10_000_000)
     )
+
+
+@pytest.mark.parametrize("download", ["float32", "int4", "ternary"])
+@pytest.mark.parametrize("optimizer", ["nesterov", "adam"])
+def test_optimizer_rounds_fail_only_if_the_state_is_lost(optimizer, download):
+    workload = WORKLOAD.replace(optimizer=optimizer, encodings=EncodingConfig(download=download))
+    layout, table = build_layout(workload), ValueTable(workload)
+    reference = Reference(workload, layout, 10**12)
+    steps = [ChunkStep(generate_initial_chunk(chunk), (), 0) for chunk in layout.chunks]
+
+    def commit_round(number, keeps_state):
+        parent = sample_chunks(reference, [step.values for step in steps])
+        for chunk, old in zip(layout.chunks, steps, strict=True):
+            members = [site for site in SITES if chunk.block in site.example_counts]
+            weights = [site.example_counts[chunk.block] for site in members]
+            payloads = [table.generate_payload(s.index, number - 1, chunk) for s in members]
+            steps[chunk.index] = advance_chunk(
+                layout.blocks[chunk.block].config,
+                chunk,
+                old.values,
+                old.optimizer_state if keeps_state else (),
+                fold_chunk(payloads, weights),
+                sum(weights),
+                Encoding(download),
+                old.residual,
+            )
+        samples = sample_chunks(reference, [step.values for step in steps])
+        counted = [Contribution(site, number - 1) for site in SITES]
+        return list(reference.check_version(number, parent, samples, counted))
+
+    assert [commit_round(number, True) for number in (1, 2, 3)] == [[]] * 3
+    assert commit_round(4, False)

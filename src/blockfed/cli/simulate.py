@@ -20,7 +20,7 @@ from blockfed.cli.options import (
 )
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
-from blockfed.model.config import EncodingConfig
+from blockfed.model.config import EncodingConfig, OptimizerName
 from blockfed.simulation.control import SimulationError
 from blockfed.simulation.display import print_report
 from blockfed.simulation.federation import write_federation
@@ -89,6 +89,10 @@ def run_simulation(
             WORKLOAD_PANEL,
             "Default: lossless. float32 is uncompressed; bfloat16 applies to uploads only.",
         ),
+    ] = None,
+    optimizer: Annotated[
+        OptimizerName | None,
+        _create_option(WORKLOAD_PANEL, "The server optimizer of every block. Default: none."),
     ] = None,
     values: Annotated[
         ValueKind | None, _create_option(WORKLOAD_PANEL, "Of the deltas. Default: realistic.")
@@ -170,7 +174,9 @@ def run_simulation(
     """Run rounds with synthetic sites, time them, and verify every committed version."""
     workload = _build_workload(workload_name, sites, scale, links, round_seconds)
     workload = workload.replace(
-        values=values or workload.values, is_cold=is_cold or workload.is_cold
+        optimizer=optimizer or workload.optimizer,
+        values=values or workload.values,
+        is_cold=is_cold or workload.is_cold,
     )
     if is_continuous:
         round_spec = workload.rounds.replace(close="deadline")

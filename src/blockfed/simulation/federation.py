@@ -85,7 +85,11 @@ def _format_config(workload: Workload) -> str:
         tables.append(_format_table(f'[modalities."{name}"]', min_contributors=minimum))
     tables += (
         _format_table(
-            "[[blocks]]", name=block.name, tensors=[f"{block.name}/*"], modalities=block.modalities
+            "[[blocks]]",
+            name=block.name,
+            tensors=[f"{block.name}/*"],
+            modalities=block.modalities,
+            **workload.optimizer_settings,
         )
         for block in workload.blocks
     )

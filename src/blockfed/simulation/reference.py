@@ -9,7 +9,7 @@ ledger.
   or four quantization groups.
 - The tolerance is one float32 roundoff of the result and 32 of the mean absolute delta. Quantized
   steps add half of the group's scale, and masks half a fixed-point unit for each site. A held block
-  must be identical.
+  must be identical. An optimizer's state carries its tolerance into later rounds.
 """
 
 from collections import defaultdict
@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 from blockfed.model.codec import GROUP_SIZE, Encoding
 from blockfed.model.layout import Chunk, Layout
 from blockfed.simulation.population import SitePlan, build_sites
+from blockfed.simulation.reference_optimizer import ReferenceOptimizer
 from blockfed.simulation.values import Indexes, ValueTable
 from blockfed.simulation.workload import MAX_MASKED_DELTA, RELEASE_RULES, BlockSpec, Workload
 from blockfed.testing.history.ternary import Residual
@@ -57,6 +58,7 @@ class Reference:
         self._table = ValueTable(workload)
         self._ring_unit = _compute_ring_unit(workload) if workload.is_masked else 0
         self._residuals: dict[int, Residual] = defaultdict(Residual)  # by chunk index
+        self._optimizers = [ReferenceOptimizer(workload.optimizer_settings) for _ in layout.chunks]
         generator = np.random.default_rng(workload.seed)
         self._indexes = [self._choose_indexes(chunk, generator) for chunk in layout.chunks]
 
@@ -79,7 +81,7 @@ class Reference:
     ) -> Iterator[str]:
         """Yield a description of each block of version `number` that has a wrong value.
 
-        With ternary steps, call it once for each version, in order.
+        With ternary steps or an optimizer, call it once for each version, in order.
         """
         for block in self._workload.blocks:
             members, weights = self._select_members(number, block, counted)
@@ -141,6 +143,7 @@ class Reference:
             step += np.multiply(delta, share, out=term, dtype=np.float64)
             absolute_sum += np.abs(term, out=term)
         tolerance = FLOAT32_ROUNDOFF * SUM_ROUNDOFF_COUNT * absolute_sum + ring_tolerance
+        step, tolerance = self._optimizers[chunk.index].add_round(step, tolerance)
         if self._step_encoding is Encoding.TERNARY:
             residual = self._residuals[chunk.index]
             tolerance += FLOAT32_ROUNDOFF * 2 * (np.abs(residual.values) + np.abs(actual - old))

@@ -132,7 +132,7 @@ def _check_cluster(workload: Workload, operator: Operator) -> None:
     elif actual.get_encodings(schema.encodings) != expected.encodings:
         subject = "encodings"
     elif schema != build_layout(workload).schema:
-        subject = "blocks, tensors or encodings"
+        subject = "blocks, tensors, optimizers or encodings"
     else:
         return
     raise ConfigurationError(

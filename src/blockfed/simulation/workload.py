@@ -10,7 +10,7 @@ from pydantic import AfterValidator, Field, ValidationError, model_validator
 
 from blockfed.errors import ConfigurationError
 from blockfed.model.codec import Encoding
-from blockfed.model.config import ClusterConfig, EncodingConfig
+from blockfed.model.config import ClusterConfig, EncodingConfig, OptimizerName
 from blockfed.model.record import (
     Count,
     Name,
@@ -25,6 +25,10 @@ from blockfed.testing.relay import RegionLink
 WORKLOAD_DIRECTORY = Path(__file__).parent / "workloads"
 MAX_SITE_COUNT = 100_000
 MIN_SCALED_ROUND_SECONDS = 15
+OPTIMIZER_PARAMETERS: dict[str, dict[str, Any]] = {
+    "nesterov": {"learning_rate": 1, "momentum": 0.5},
+    "adam": {"learning_rate": 0.001, "adam_betas": [0.9, 0.99], "adam_epsilon": 0.001},
+}
 MAX_MASKED_DELTA = 1 / 64  # about twice the largest generated delta
 RELEASE_RULES = ReleaseRules()
 
@@ -122,6 +126,7 @@ class Workload(Record):
     region_links: tuple[RegionLink, ...] = ()
     example_count_sigma: Annotated[float, Field(ge=0, le=3)] = 1
     encodings: EncodingConfig = EncodingConfig()
+    optimizer: OptimizerName = "none"  # of every block, with `optimizer_settings`
     is_compressed: bool = True  # False: float32 travels as from a site without the C extension
     is_masked: bool = False  # True: secure aggregation, under the default release rules
     values: ValueKind = ValueKind.REALISTIC
@@ -130,6 +135,13 @@ class Workload(Record):
     pause_seconds_per_gigabyte: NonNegativeNumber = 2  # for a continuous site's snapshot and merge
     cluster: ClusterConfig = ClusterConfig()
     seed: Count = 0
+
+    @property
+    def optimizer_settings(self) -> dict[str, Any]:
+        """The keys of each block's configuration."""
+        if self.optimizer == "none":
+            return {}
+        return {"optimizer": self.optimizer, **OPTIMIZER_PARAMETERS[self.optimizer]}
 
     @property
     def upload_encoding(self) -> Encoding:
