@@ -47,7 +47,7 @@ def shift_times(record, offset_seconds):
     }
 
 
-def load_traces(directory):
+def load_traces(directory, rates=None):
     """Return the raw measurements of `RoundTables`, with one process for each machine."""
     raw = {"events": [], "rounds": [], "processes": []}
     for path in sorted(directory.glob(f"*/{SAMPLE_FILE_NAME}")):
@@ -67,6 +67,8 @@ def load_traces(directory):
     raw["shares_cores"] = (directory / LINK_FILE_NAME).exists()
     if raw["shares_cores"]:
         raw["rates"] = json.loads((directory / LINK_FILE_NAME).read_text())
+    elif rates:
+        raw["rates"] = rates
     else:
         series = [p["samples"] for p in raw["processes"] if p["role"] in ("replicas", "workers")]
         raw["rates"] = [compute_best_rate(series, f, RATE_WINDOW_SECONDS) for f in TRAFFIC_FIELDS]
@@ -134,8 +136,8 @@ class MachineTables(RoundTables):
         return [*cells, *format_shares(totals / totals.sum())]
 
 
-def format_machine_report(directory):
-    raw = load_traces(directory)
+def format_machine_report(directory, rates=None):
+    raw = load_traces(directory, rates)
     rounds = (MachineTables(raw, record).format_tables() for record in raw["rounds"])
     return "\n".join([*(table for tables in rounds for table in tables), METHOD])
 
@@ -145,4 +147,6 @@ if __name__ == "__main__":
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
     parser.add_argument("directory", type=Path)
-    print(format_machine_report(parser.parse_args().directory))
+    parser.add_argument("--rates", nargs=2, type=float, help="bytes/s in and out, from another run")
+    options = parser.parse_args()
+    print(format_machine_report(options.directory, options.rates))
