@@ -11,7 +11,7 @@ from tests.control.test_best_version_lineage import (  # noqa: F401
 from tests.control.test_model_changes import restore_cluster
 
 SKIPPED_NUMBER_COUNT = 40
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 
 
 def back_up_and_restore(cluster, backup_directory):  # noqa: F811

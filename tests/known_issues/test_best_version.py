@@ -25,7 +25,7 @@ def test_best_version_is_found_after_a_late_revocation(cluster, clients):  # noq
     assert cluster.operator.find_best_version("auc") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_version_that_a_site_skipped_as_its_failure_began_is_not_the_best():
     values = [[75, 75, 75, 75], [75.1, 75.1, 75.1], [75.2, 75.2, 75.2, 40]]
 
@@ -45,7 +45,7 @@ def test_revocation_does_not_double_the_values_in_the_leader():
     assert len({id(summaries["auc"].samples.values) for summaries in variants}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_improving_version_is_the_best_after_every_site_was_replaced():
     """Only version 1 has both the strong sites that left and the weak ones that joined."""
     values = [
@@ -57,7 +57,7 @@ def test_improving_version_is_the_best_after_every_site_was_replaced():
     check_best_version({n: x for n, x in summaries.items() if n == 0 or n >= 7}, 39)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_failed_version_does_not_replace_a_skipped_one_with_one_best_version():
     """The last site skips version 5, and has failed in each later one."""
     values = [[70 + min(n, 5) + max(n - 5, 0) / 50] * 3 for n in range(60)]

@@ -1,4 +1,4 @@
-"""An overdue signal in a validation under HSDP. See README.md."""
+"""An overdue signal in a validation under HSDP. See docs/known-issues.md."""
 
 import contextlib
 import importlib

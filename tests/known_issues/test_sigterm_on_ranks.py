@@ -1,4 +1,4 @@
-"""Signals after which the ranks do not exit together. See README.md and docs/known-issues.md."""
+"""Signals after which the ranks do not exit together. See docs/known-issues.md."""
 
 import contextlib
 import os
@@ -47,7 +47,7 @@ def pause_after_postponed_exit(rank, site_directory):
         train_step(model, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_pause_after_the_first_ranks_handler_keeps_the_steps(federation, tmp_path):  # noqa: F811
     arguments = pause_after_postponed_exit, tmp_path, (directory := federation.enroll_site())
     torch.multiprocessing.spawn(start_rank, arguments, nprocs=2)
@@ -114,7 +114,7 @@ def call_barrier_in_handlers(rank, site_directory, timeout_path):
         next(join_federation(model, site_directory, timeout=TIMEOUT))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 @pytest.mark.parametrize("run_job", [raise_in_handlers, call_barrier_in_handlers])
 def test_handlers_in_the_wait_for_a_version_do_not_deadlock(federation, tmp_path, run_job):  # noqa: F811
     timeout_path = tmp_path / "timeout"

@@ -49,7 +49,7 @@ def test_added_feature_is_sent_beside_a_category_that_has_become_small(tmp_path)
     assert "bmi" in prepare_report(tmp_path, {"xray": 998}, features, None).report.features
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_renamed_flag_beside_one_with_its_old_counts_reveals_no_value(tmp_path):
     indexes = np.arange(200)
     first = prepare_report(tmp_path, {"xray": 200}, {"hiv": indexes < 40}, None)
@@ -61,7 +61,7 @@ def test_renamed_flag_beside_one_with_its_old_counts_reveals_no_value(tmp_path):
     assert "hiv_status" not in report.features
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_renamed_flag_with_the_counts_of_an_absent_one_reveals_no_value(tmp_path):
     indexes = np.arange(200)
     features = {"hiv": indexes < 40, "smoker": np.roll(indexes < 41, 20)}
@@ -72,7 +72,7 @@ def test_renamed_flag_with_the_counts_of_an_absent_one_reveals_no_value(tmp_path
     assert "HIV" not in report.features
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_name_that_moves_to_another_column_reveals_no_value(tmp_path):
     indexes = np.arange(200)
     features = {"label_1": indexes < 40, "label_2": np.roll(indexes < 70, 20)}
@@ -83,7 +83,7 @@ def test_name_that_moves_to_another_column_reveals_no_value(tmp_path):
     assert "label_2" not in report.features
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_changed_copy_in_another_order_reveals_no_value(tmp_path):
     scores = [index % 12 for index in range(200)]
     features = {"score": scores, "corrected": sorted([7, *scores[1:]])}
@@ -91,7 +91,7 @@ def test_changed_copy_in_another_order_reveals_no_value(tmp_path):
     assert len(prepare_report(tmp_path, {"xray": 200}, features, None).report.features) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_copy_without_a_middle_row_reveals_no_value(tmp_path):
     scores = [index % 12 for index in range(200)]
     features = {"score": scores, "filtered": scores[:55] + scores[56:]}
@@ -99,7 +99,7 @@ def test_copy_without_a_middle_row_reveals_no_value(tmp_path):
     assert len(prepare_report(tmp_path, {"xray": 200}, features, None).report.features) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_changed_copy_without_the_missing_values_reveals_no_value(tmp_path):
     scores = [None if index % 5 == 1 else index % 12 for index in range(200)]
     features = {"score": scores, "corrected": [7, *(x for x in scores[1:] if x is not None)]}
@@ -107,7 +107,7 @@ def test_changed_copy_without_the_missing_values_reveals_no_value(tmp_path):
     assert len(prepare_report(tmp_path, {"xray": 200}, features, None).report.features) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_feature_that_is_computed_from_two_others_reveals_no_small_cell(tmp_path):
     indexes = np.arange(200)
     left, right = indexes < 40, (indexes >= 39) & (indexes < 80)
@@ -119,7 +119,7 @@ def test_feature_that_is_computed_from_two_others_reveals_no_small_cell(tmp_path
     assert len(counts) < 3 or counts["left"] + counts["right"] - counts["either"] != 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_nested_missing_values_reveal_no_small_cell(tmp_path):
     values = np.random.default_rng(0).normal(size=(2, 200))
     values[0, :20] = values[1, :21] = np.nan
@@ -130,14 +130,14 @@ def test_nested_missing_values_reveal_no_small_cell(tmp_path):
     assert {summary.cells.get(MISSING_CELL) for summary in summaries.values()} != {20, 21}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_renamed_flag_of_release_040_reveals_no_value(tmp_path):
     write_legacy_flag(tmp_path, 40)
 
     assert report_flags(tmp_path, {"b": 41}) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_return_to_a_summary_before_the_last_32_reveals_no_value(tmp_path):
     for index in range(MAX_SUMMARY_COUNT + 1):
         report_flags(tmp_path, {"a": 20 + 15 * index})

@@ -1,4 +1,4 @@
-"""Training that is lost because the policy withdraws an update. See README.md."""
+"""Training that is lost because the policy withdraws an update. See docs/known-issues.md."""
 
 import pytest
 
@@ -14,7 +14,7 @@ from tests.torch_adapter.step_model import StepModel, train_steps
 from tests.torch_adapter.test_known_counts import store_update_of_040_without_log
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_next_job_keeps_its_steps_after_a_withdrawal(federation):  # noqa: F811
     def run_job(index):
         with join_continuously(model := StepModel(), directory, {"rare": 100}, timeout=8) as site:
@@ -31,7 +31,7 @@ def test_next_job_keeps_its_steps_after_a_withdrawal(federation):  # noqa: F811
     assert all(federation.fetch_values("common", 3))
 
 
-@pytest.mark.xfail(strict=True, raises=PolicyError, reason="README.md#known-issues")
+@pytest.mark.xfail(strict=True, raises=PolicyError, reason="docs/known-issues.md")
 def test_unsent_update_of_040_counts_without_the_egress_log(enroll_site, monkeypatch):  # noqa: F811
     store_update_of_040_without_log(directory := enroll_site(), monkeypatch)
 

@@ -56,7 +56,7 @@ def test_commands_ignore_a_file_that_is_no_site_name(tmp_path):
             assert [site.name for site in operator.get_registry(TIMEOUT).sites] == ["site"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 def test_roster_skips_a_later_site_that_a_named_operator_has_revoked(tmp_path):
     (roster := tmp_path / "sites.csv").write_text("name,modalities\nlate,xray\nother,xray\n")
     arguments = "site", "invite", "--roster", roster, "--json", "--output", tmp_path / "tokens"

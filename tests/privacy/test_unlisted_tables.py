@@ -191,7 +191,7 @@ def test_second_table_with_the_size_of_another_axis_is_refused():
         validate_model(CONFIG, SHAPES | {"text.wte.weight": (300, 256)})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="README.md#known-issues")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
 @pytest.mark.parametrize(
     ("config_text", "shapes"),
     [
