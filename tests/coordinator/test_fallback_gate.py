@@ -15,10 +15,10 @@ BUSY, IDLE, CLOSING = (0.5, False), (0.01, False), (0.01, True)
         pytest.param(False, [(1, 7, BUSY, True), (9, 7, IDLE, False)], id="idle before the commit"),
         pytest.param(False, [(149, 7, BUSY, True), (150, 7, BUSY, False)], id="timeout"),
         pytest.param(
-            False, [(1, 8, BUSY, True), (9, 8, IDLE, False), (10, 8, BUSY, False)], id="released"
+            False, [(1, 7, BUSY, True), (2, 8, BUSY, False), (3, 8, CLOSING, False)], id="released"
         ),
         pytest.param(
-            True, [(1, 7, BUSY, False), (2, 7, CLOSING, True), (9, 8, BUSY, True)], id="deadline"
+            True, [(1, 7, BUSY, False), (2, 7, CLOSING, True), (3, 8, BUSY, False)], id="deadline"
         ),
     ],
 )

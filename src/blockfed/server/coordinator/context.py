@@ -191,9 +191,10 @@ class LeaderContext(LeaderTerm):
         self, choice: RegionChoice | None, current_name: str | None, site: str = ""
     ) -> WorkerGroup | None:
         """Return the group for an update, which stays in group `current_name` if it can."""
+        groups, choice = self.groups.values(), choice or group_choice.NO_CHOICE
         return group_choice.select_upload_group(
-            self.groups.values(),
-            choice or group_choice.NO_CHOICE,
+            groups,
+            group_choice.spread_displaced_site(groups, choice, site),
             self.state_store.round.group_update_counts,
             None if current_name is None else self.groups.get(current_name),
             lambda group: group_choice.compute_penalty(group, site, get_monotonic_time()),

@@ -257,6 +257,7 @@ class GroupScheduler:
             (s for s, member in context.updates.members.items() if member.group_name == group.name),
             (s for s, site in context.observations.sites.items() if site.group_name == group.name),
         )
+        group.displaced_sites = sites
         for upload in list(group.uploads.by_site.values()):
             context.updates.remove_upload(upload)
         for transfer in context.persisted.transfers.values():

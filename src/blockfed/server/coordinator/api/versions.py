@@ -1,9 +1,7 @@
 """The handlers that describe the model and its versions."""
 
-import asyncio
 from functools import partial
 
-from blockfed.concurrency import get_monotonic_time
 from blockfed.model.manifest import VersionId
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
@@ -18,8 +16,7 @@ from blockfed.protocol.sites import (
     VersionOffer,
     VersionRequest,
 )
-from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
-from blockfed.server.coordinator.workers.group import WorkerGroup
+from blockfed.server.coordinator.context import LeaderContext
 from blockfed.server.coordinator.workers.group_choice import NO_CHOICE, select_read_group
 
 POLLING_SITES_PER_SECOND = 200
@@ -49,14 +46,11 @@ async def get_version(context: LeaderContext, peer: Peer, request: VersionReques
     await context.confirm_leadership()
     _check_ancestor(context, request.highest_seen)
 
-    deadline = get_monotonic_time() + request.poll_seconds
     record = await _wait_for_record(context, request)
     choice = request.regions or NO_CHOICE
     select_group = partial(select_read_group, context.groups.values(), choice, peer.name)
     if request.number is not None:
         record = await state_store.read_retained_version(request.number)
-    elif record and request.after is not None and (group := select_group()):
-        record = record if await _wait_for_gate(group, peer.name, deadline) else None
     if record and (group := select_group()):
         is_stall_check = request.number is not None and record.digest == request.known_digest
         if is_stall_check or (group.is_recovering and group.pool.has_silent_member()):
@@ -139,15 +133,6 @@ async def _wait_for_record(context: LeaderContext, request: VersionRequest) -> V
         lambda: is_committed() or context.leadership.is_lost, request.poll_seconds
     )
     return context.state_store.round.parent if is_committed() else None
-
-
-async def _wait_for_gate(group: WorkerGroup, site: str, deadline: float) -> bool:
-    """Return whether `group` serves `site` before `deadline`."""
-    while group.fallback_gate.is_deferred(site, now := get_monotonic_time()):
-        if now >= deadline:
-            return False
-        await asyncio.sleep(TICK_SECONDS)
-    return True
 
 
 def choose_poll_seconds(site_count: int) -> float:

@@ -14,7 +14,7 @@ IDLE_SECONDS = 2.5  # two reports of each worker
 
 
 class FallbackGate:
-    """Defers the lost group's sites while the workers are busy, until the version is downloaded."""
+    """Defers the uploads of the lost group's sites while the workers are busy, until the commit."""
 
     def __init__(self) -> None:
         self._sites: set[str] = set()
@@ -37,12 +37,11 @@ class FallbackGate:
         has_deadline: bool,
     ) -> None:
         """With `has_deadline`, an upload before the cutoff does not delay the commit."""
-        is_committed = round_number > self._round_number
         is_busy = sum(r.cpu_utilization for r in reports) > BUSY_CPU_UTILIZATION * len(reports)
-        if is_closing or (is_busy and (is_committed or not has_deadline)):
+        if is_closing or (is_busy and not has_deadline):
             self._busy_at = now
-        if now >= self._expires_at or (is_committed and now >= self._busy_at + IDLE_SECONDS):
-            self._sites.clear()  # from now on, the load is their own
+        if now >= self._expires_at or round_number > self._round_number:
+            self._sites.clear()  # the version's downloads use the links' other direction
 
     def is_deferred(self, site: str, now: float) -> bool:
         return site in self._sites and now < min(self._expires_at, self._busy_at + IDLE_SECONDS)

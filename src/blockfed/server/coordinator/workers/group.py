@@ -48,6 +48,7 @@ class WorkerGroup:
         self.is_active = False  # it gets uploads: from its first placement until its loss
         self.is_recovering = False  # still collecting the grants of earlier leaders
         self.sites: set[str] = set()  # those that have used it in the open round
+        self.displaced_sites: set[str] = set()  # those that used it when it was last lost
         self.unreachable_at: dict[str, float] = {}  # by site: its last report of every worker
         self.fallback_gate = FallbackGate()
         self.suspended_until = -math.inf

@@ -2,7 +2,8 @@
 
 import math
 import random
-from collections.abc import Callable, Iterable, Mapping
+from collections import Counter
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from blockfed.protocol.regions import RegionChoice
@@ -64,10 +65,36 @@ def select_read_group(
     groups: Iterable[WorkerGroup], choice: RegionChoice, reader: str
 ) -> WorkerGroup | None:
     """Return the same group for each request, because a new routing restarts a download."""
+    choice = spread_displaced_site(groups := list(groups), choice, reader)
     nearest = _list_nearest_groups((group for group in groups if group.is_active), choice)
     if len(nearest) < 2:
         return next(iter(nearest), None)
     return random.Random(reader).choices(nearest, list(map(_count_workers, nearest)))[0]
+
+
+def spread_displaced_site(
+    groups: Collection[WorkerGroup], choice: RegionChoice, site: str
+) -> RegionChoice:
+    """If the site's region is lost, prefer one that is drawn in proportion to its workers.
+
+    All sites of a region have the same next nearest one, which would get all of their load.
+    """
+    worker_counts = Counter[str | None]()
+    for group in groups:
+        worker_counts[group.region] += group.is_active * _count_workers(group)
+    # A site stops listing a region once it has found it unreachable.
+    is_displaced = any(
+        not worker_counts[group.region]
+        and (site in group.displaced_sites or group.region in choice.preferred[:1])
+        for group in groups
+    )
+    if not is_displaced:
+        return choice
+    names = sorted(n for n in choice.preferred if worker_counts[n] and choice.allows_region(n))
+    if len(names) < 2:
+        return choice
+    (name,) = random.Random(f"region/{site}").choices(names, [worker_counts[n] for n in names])
+    return choice.replace(preferred=(name, *(other for other in choice.preferred if other != name)))
 
 
 def _list_nearest_groups(groups: Iterable[WorkerGroup], choice: RegionChoice) -> list[WorkerGroup]:
