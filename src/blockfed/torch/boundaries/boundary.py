@@ -4,8 +4,9 @@ A boundary is a point at which the program declares its values valid, such as `f
 journal/step-boundaries.md.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager, nullcontext
+from operator import attrgetter
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +15,7 @@ from torch import Tensor, nn
 
 from blockfed.torch.module.binding import PRUNED_SUFFIX, ModelBinding
 from blockfed.torch.module.evaluation_state import enter_training_mode
+from blockfed.torch.module.module_tree import create_tree_check
 from blockfed.torch.optim.dp_guard import find_guard
 from blockfed.torch.tensors.arrays import synchronize_devices
 from blockfed.torch.tensors.checksums import (
@@ -22,13 +24,15 @@ from blockfed.torch.tensors.checksums import (
     group_by_type,
 )
 from blockfed.torch.tensors.naming import is_sharded_tensor
+from blockfed.torch.tensors.native import PLAIN_TYPES
 from blockfed.torch.tensors.quantized import is_quantized_tensor
 from blockfed.torch.tensors.tensor_file import TensorFile
 
-PLAIN_TYPES = (nn.Parameter, Tensor)
 MAX_COPIED_INTEGER_COUNT = 1 << 16  # a larger integer buffer holds packed weights, not statistics
 
 Tensors = dict[str, Tensor]  # by path in the module
+
+_get_layout = attrgetter("shape", "dtype", "device")
 
 
 class Boundary:
@@ -38,11 +42,14 @@ class Boundary:
     """
 
     def __init__(self, model: nn.Module, directory: Path | None = None) -> None:
-        self.private_paths: Collection[str] = ()  # set it before a `record_state`
+        self.private_paths: Collection[str] = ()  # set it before the first `record_state`
         self.frozen_paths: Collection[str] = ()  # likewise; the frozen base is never sent
         self._model, self._directory = model, directory
         self._shared, self._private = _Record(), _Record()
         self._sharded_tensors: dict[str, Any] = {}
+        self._is_unchanged: Callable[[], bool] | None = None  # since `_records` was listed
+        self._has_check = True
+        self._records: list[tuple[_Record, Tensors, Tensors]] = []
 
     @property
     def has_copy(self) -> bool:
@@ -50,7 +57,12 @@ class Boundary:
 
     def record_state(self) -> None:
         """Mark a boundary, which must also follow each load. It synchronizes no device."""
-        for record, parameters, buffers in self._list_records():
+        if not (self._is_unchanged and self._is_unchanged()):
+            self._records = self._list_records()
+            self._has_check = self._has_check and not self._sharded_tensors
+            self._is_unchanged = create_tree_check(self._model) if self._has_check else None
+            self._has_check = self._is_unchanged is not None
+        for record, parameters, buffers in self._records:
             record.record_state(parameters, buffers)
 
     def record_private_buffers(self) -> None:
@@ -108,12 +120,14 @@ class Boundary:
                 record.copy_parameters(parameters, self._directory)
 
     def release_views(self) -> None:
+        self._is_unchanged, self._records = None, []
         for record in (self._shared, self._private):
-            record.reader = ChecksumReader()
+            record.release_views()
 
     def discard_state(self) -> None:
         """Free the copies. Nothing matches until the next boundary."""
         self._shared, self._private = _Record(), _Record()
+        self._is_unchanged, self._records = None, []
 
     def _list_records(
         self, is_private_only: bool = False
@@ -171,16 +185,30 @@ class _Record:
         self.copy: Tensors | None = None
         self.reader = ChecksumReader()
         self._buffers: Tensors = {}  # copies, because a forward pass changes statistics
+        self._layout: object = None  # of `_buffers`
+        self._sources: Tensors | None = None  # the module's buffers in `_groups`
+        self._groups: list[tuple[list[Tensor], list[Tensor]]] = []  # copies and sources, by type
 
-    @torch.inference_mode()  # a validation may have created a buffer in that mode
     def record_state(self, parameters: Tensors, buffers: Tensors) -> None:
         self.checksums = self.copy = None  # in case of an interruption
-        if _describe_tensors(buffers, True) != _describe_tensors(self._buffers, True):
-            self._buffers = {path: torch.empty_like(buffer) for path, buffer in buffers.items()}
-        groups = map(group_by_type, (self._buffers.values(), buffers.values()))
-        for targets, sources in zip(*groups, strict=True):
-            torch._foreach_copy_(targets, sources)
+        if buffers or self._buffers:
+            self._copy_buffers(buffers)
         self.record_parameters(parameters)
+
+    @torch.inference_mode()  # a validation may have created a buffer in that mode
+    def _copy_buffers(self, buffers: Tensors) -> None:
+        layout = list(buffers), list(map(_get_layout, buffers.values()))
+        if layout != self._layout:
+            self._buffers = {path: torch.empty_like(buffer) for path, buffer in buffers.items()}
+            self._layout, self._sources = layout, None
+        if buffers is not self._sources:
+            groups = map(group_by_type, (self._buffers.values(), buffers.values()))
+            self._groups, self._sources = list(zip(*groups, strict=True)), buffers
+        for targets, sources in self._groups:
+            torch._foreach_copy_(targets, sources)
+
+    def release_views(self) -> None:
+        self.reader, self._sources, self._groups = ChecksumReader(), None, []
 
     def record_parameters(self, parameters: Tensors) -> None:
         self.checksums = self.reader.compute_checksums(parameters.values())
@@ -229,5 +257,5 @@ def _is_packed_buffer(buffer: Tensor) -> bool:
     return not buffer.is_floating_point() and buffer.numel() > MAX_COPIED_INTEGER_COUNT
 
 
-def _describe_tensors(tensors: Tensors, with_device: bool = False) -> dict[str, object]:
-    return {path: (x.shape, x.dtype, with_device and x.device) for path, x in tensors.items()}
+def _describe_tensors(tensors: Tensors) -> dict[str, object]:
+    return {path: (x.shape, x.dtype) for path, x in tensors.items()}

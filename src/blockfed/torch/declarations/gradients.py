@@ -38,6 +38,7 @@ class GradientLog:
         # The column sums after the last step and at the last load, until a nonzero gradient.
         self._sums: dict[int, tuple[Tensor, Tensor]] = {}
         self._earlier_sums: dict[int, tuple[Tensor, Tensor]] = {}  # of the previous round
+        self._settled: set[int] = set()  # whose flag is true
         self._shard_gradients: dict[int, Gradient] = {}  # of the host copies of sharded ones
         self.step_count = 0
         self._model: nn.Module | None = None
@@ -56,7 +57,7 @@ class GradientLog:
             self._earlier_sums = self._sums or self._earlier_sums
             self._flags, self._sums, self.step_count = {}, {}, 0
             self._model, self._masters, self._shard_gradients = model, {}, {}
-            self._segments, self._master_tensors = {}, []
+            self._segments, self._master_tensors, self._settled = {}, [], set()
 
     def close(self) -> None:
         """Search no later optimizer for masters. This object observes steps until it is freed."""
@@ -98,9 +99,8 @@ class GradientLog:
 
     def record_step_start(self, optimizer: Optimizer) -> None:
         """Master weights match the module only before a step."""
-        if self._model is None or is_capturing_graph():
-            return
-        if not (tensors := [x for x in list_parameters(optimizer) if id(x) not in self._segments]):
+        tensors = [x for x in list_parameters(optimizer) if id(x) not in self._segments]
+        if self._model is None or not tensors or is_capturing_graph():
             return
         has_masters = any(id(tensor) not in self._parameters for tensor in tensors)
         segments = find_master_segments(self._model) if has_masters else {}
@@ -120,9 +120,11 @@ class GradientLog:
             self._has_seen_capture = True  # its replays will have other gradients
             return
         self.step_count += not is_continued_step(optimizer)
+        if not (tensors := [x for x in list_parameters(optimizer) if id(x) not in self._settled]):
+            return
         flags = {
             key: self._has_data(key, gradient) | self._flags.get(key, False)
-            for tensor in list_parameters(optimizer)
+            for tensor in tensors
             for key, gradient in self._list_unsettled_gradients(tensor)
         }
         previous_flags = [self._flags.get(key) for key in flags]
@@ -132,7 +134,9 @@ class GradientLog:
             self._flags |= zip(flags, map(bool, copy_to_host([*flags.values()])), strict=True)
         for key in flags:
             previous_sums = self._sums.pop(key, None)
-            if self._flags[key] is not True:
+            if self._flags[key] is True:
+                self._settled.add(key)
+            else:
                 sums = self._sum_stepped_values(key)
                 self._sums[key] = sums, previous_sums[1].type_as(sums) if previous_sums else sums
         if self.on_change and previous_flags != [self._flags[key] for key in flags]:
@@ -141,10 +145,8 @@ class GradientLog:
     def _start_sums(self, key: int) -> None:
         """A round that starts with a snapshot keeps the sums of the load before it."""
         sums = self._sum_stepped_values(key)
-        last_sums, loaded_sums = (
-            x.type_as(sums) for x in self._earlier_sums.get(key, (sums, sums))
-        )
-        self._sums[key] = sums, torch.where((sums == last_sums).all(), loaded_sums, sums)
+        last, loaded = (x.type_as(sums) for x in self._earlier_sums.get(key, (sums, sums)))
+        self._sums[key] = sums, loaded.where((sums == last).all(), sums)
 
     def _has_data(self, key: int, gradient: Tensor) -> Tensor:
         has_data = is_nonzero(gradient)
@@ -161,8 +163,8 @@ class GradientLog:
         """Yield the ID and the local gradient of each parameter that `tensor` is or trains."""
         if segments := self._segments.get(id(tensor), []):
             self._shard_gradients = {}  # an exit may not be able to merge them again
-            segments = [x for x in segments if self._flags.get(id(x.parameter)) is not True]
-        is_unsettled = id(tensor) in self._parameters and self._flags.get(id(tensor)) is not True
+            segments = [x for x in segments if id(x.parameter) not in self._settled]
+        is_unsettled = id(tensor) in self._parameters
         if not (is_unsettled or segments) or (gradient := tensor.grad) is None:
             return
         if not (type(gradient) is Tensor or is_sharded_tensor(gradient)):

@@ -43,4 +43,7 @@ NO_EXAMPLES = ExampleTally()
 
 
 def add_counts(first: Counts, second: Counts) -> Counts:
-    return {key: first.get(key, 0) + second.get(key, 0) for key in first | second}
+    totals = dict(first)
+    for key, count in second.items():
+        totals[key] = totals.get(key, 0) + count
+    return totals

@@ -9,6 +9,8 @@ import threading
 import weakref
 from collections.abc import Iterator
 from contextlib import AbstractContextManager
+from itertools import chain
+from operator import itemgetter
 from typing import Protocol
 
 import torch
@@ -56,7 +58,7 @@ def has_train_mode(optimizer: Optimizer) -> bool:
 
 
 def list_parameters(optimizer: Optimizer) -> list[Tensor]:
-    return [parameter for group in optimizer.param_groups for parameter in group["params"]]
+    return list(chain.from_iterable(map(itemgetter("params"), optimizer.param_groups)))
 
 
 def is_continued_step(optimizer: Optimizer) -> bool:

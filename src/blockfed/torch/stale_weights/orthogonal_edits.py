@@ -7,9 +7,11 @@ triangular only for that of a QR decomposition. See journal/bug-false-stale-orth
 from collections import defaultdict
 from collections.abc import Mapping
 
+import numpy as np
 import torch
 from torch import Tensor
 
+from blockfed.torch.stale_weights.sampling import ElementSampler, Positions
 from blockfed.torch.tensors.naming import is_sharded_tensor
 
 VECTOR_COUNT = 4  # whole rows or columns of each matrix, which give 6 equations
@@ -28,28 +30,46 @@ class OrthogonalEdits:
         self._sample_count = 0
         self._is_searching = True
         self._recognized_names: set[str] = set()
-        self._groups: list[list[_Vectors]] = []  # by length
-        self._previous: list[Tensor] = []  # by group
+        self._groups: list[list[_Vectors]] = []  # by length and axis
+        self._previous: list[Tensor] = []  # by group, like the next
+        self._samplers: list[ElementSampler] = []
+
+    @property
+    def is_search_over(self) -> bool:
+        """Whether `end_search_if_due` has work."""
+        return self._is_searching and self._sample_count >= SEARCH_SAMPLE_COUNT
 
     def select_matrices(self, tensors: Mapping[str, Tensor]) -> None:
-        groups: dict[int, list[_Vectors]] = defaultdict(list)
+        groups: dict[tuple[int, int], list[_Vectors]] = defaultdict(list)
         for name, tensor in tensors.items():
             if (self._is_searching or name in self._recognized_names) and _is_candidate(tensor):
                 sizes = len(tensor), tensor.numel() // len(tensor)
                 for axis in (0, 1):
                     if VECTOR_COUNT <= sizes[axis] <= sizes[1 - axis]:
-                        groups[sizes[1 - axis]].append((name, axis))
+                        groups[sizes[1 - axis], axis].append((name, axis))
         self._groups = list(groups.values())
-        self._previous = [_read_vectors(tensors, group) for group in self._groups]
+        positions = ([_select_vectors(tensors[k].shape, x) for k, x in y] for y in self._groups)
+        self._samplers = list(map(ElementSampler, positions))
+        self._previous = self._read_groups(tensors)
 
     def release_device_memory(self) -> None:
         self._previous = [vectors.cpu() for vectors in self._previous]
+        for sampler in self._samplers:
+            sampler.release_views()
+
+    def count_sample(self) -> None:
+        """Call it instead of `take_sample` if no edit has occurred."""
+        self._sample_count += 1
 
     def take_sample(self, tensors: Mapping[str, Tensor], may_be_edited: bool) -> list[Tensor]:
         """Return the matches for `record_edit`, without synchronizing a device."""
-        self._sample_count += 1
-        previous, self._previous = self._previous, [_read_vectors(tensors, x) for x in self._groups]
-        return list(map(_match_factors, previous, self._previous)) if may_be_edited else []
+        self.count_sample()
+        previous, self._previous = self._previous, self._read_groups(tensors)
+        return (
+            list(map(_match_factors, self._groups, previous, self._previous))
+            if may_be_edited
+            else []
+        )
 
     def record_edit(self, tensors: Mapping[str, Tensor], matches: list[Tensor]) -> Tensor:
         """Return whether the edit before that sample orthogonalized each tensor."""
@@ -64,9 +84,13 @@ class OrthogonalEdits:
 
     def end_search_if_due(self, tensors: Mapping[str, Tensor]) -> None:
         """Call it directly after a sample, when no matches are pending."""
-        if self._is_searching and self._sample_count >= SEARCH_SAMPLE_COUNT:
+        if self.is_search_over:
             self._is_searching = False
             self.select_matrices(tensors)
+
+    def _read_groups(self, tensors: Mapping[str, Tensor]) -> list[Tensor]:
+        pairs = zip(self._groups, self._samplers, strict=True)
+        return [x.read_sample([tensors[name] for name, _ in group]) for group, x in pairs]
 
 
 def _is_candidate(tensor: Tensor) -> bool:
@@ -75,18 +99,19 @@ def _is_candidate(tensor: Tensor) -> bool:
     return is_trained_matrix and tensor.itemsize >= 4 and not is_sharded_tensor(tensor)
 
 
-def _read_vectors(tensors: Mapping[str, Tensor], group: list[_Vectors]) -> Tensor:
-    """Return the middle rows or columns, indexed by matrix, vector and element."""
-    parts: list[Tensor] = []
-    for name, axis in group:
-        values = tensors[name].detach()
-        values = values.flatten(1).T if axis else values
-        part = values.narrow(0, (len(values) - VECTOR_COUNT) // 2, VECTOR_COUNT).flatten(1)
-        parts.append(part.to(parts[0].device) if parts else part)
-    return torch.stack(parts).float()
+def _select_vectors(shape: torch.Size, axis: int) -> Positions:
+    """Return the middle rows or columns, in the order of a contiguous matrix's memory."""
+    indexes = [np.arange(shape[0]), np.arange(row_length := shape[1:].numel())]
+    indexes[axis] = np.arange(VECTOR_COUNT) + (len(indexes[axis]) - VECTOR_COUNT) // 2
+    return np.array(
+        np.unravel_index((indexes[0][:, None] * row_length + indexes[1]).ravel(), shape)
+    )
 
 
-def _match_factors(previous: Tensor, current: Tensor) -> Tensor:
+def _match_factors(group: list[_Vectors], *samples: Tensor) -> Tensor:
+    shape = (len(group), -1, VECTOR_COUNT) if group[0][1] else (len(group), VECTOR_COUNT, -1)
+    # By matrix, vector and element.
+    previous, current = (x.view(shape).mT if group[0][1] else x.view(shape) for x in samples)
     change = previous.to(current.device) - current
     # Unlike a matrix product, this keeps float32 under autocast and TF32.
     gram, product = ((x[:, :, None] * current[:, None]).sum(3) for x in (current, change))

@@ -20,6 +20,7 @@ class ResetCheck:
         self._reset_flags: Tensor | None = None  # those that have become true
         # The runs of the load, and for each whether the last sample had it.
         self._loaded_sample = self._was_loaded = torch.empty(0, device="cpu")
+        self._last_sample: Tensor | None = None
         self._has_step = False  # since the last `finish_step`
         observe_step_starts(self)
         observe_steps(self)
@@ -71,7 +72,9 @@ class ResetCheck:
     def _take_sample(self) -> None:
         if not self._sampler or is_capturing_graph():
             return
-        sample = self._sampler.read_sample()
+        previous, self._last_sample = self._last_sample, (sample := self._sampler.read_sample())
+        if sample is previous and self._reset_flags is not None:
+            return
         flags = torch.stack((sample == 0, sample == 1)).all(2)
         if self._reset_flags is None:
             self._loaded_flags, self._reset_flags = flags.cpu(), torch.zeros_like(flags)

@@ -36,13 +36,18 @@ from blockfed.torch.optim.weight_copies import has_load_hook
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.stale_weights.load_history import LoadHistory
 from blockfed.torch.stale_weights.orthogonal_edits import OrthogonalEdits
-from blockfed.torch.stale_weights.sampling import SAMPLED_ELEMENT_COUNT, ElementSampler
+from blockfed.torch.stale_weights.sampling import (
+    SAMPLED_ELEMENT_COUNT,
+    ElementSampler,
+    select_positions,
+)
 from blockfed.torch.stale_weights.tensor_jumps import RunSampler, TensorJumpCheck
 from blockfed.torch.stale_weights.trajectory import Interval, Trajectory
 from blockfed.torch.tensors.arrays import convert_to_tensor, copy_to_host, get_local_values
 
 SAMPLED_TENSOR_COUNT = 8  # of all blocks together, but at least one of each
 MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
+MAX_HOST_SAMPLES = 16  # judged together, while the code is in the cache
 MASTER_TOLERANCE = 2**-6  # two units in the last place of bfloat16
 
 
@@ -152,9 +157,9 @@ class RevertCheck:
 
     def record_step_start(self, optimizer: Optimizer) -> None:
         self.record_step(optimizer, is_finished=False)
-        if id(optimizer) not in self._other_optimizer_ids and not is_capturing_graph():
+        if id(optimizer) not in self._other_optimizer_ids:
             parameters = list_parameters(optimizer)
-            if self._parameter_ids.isdisjoint(map(id, parameters)):
+            if self._parameter_ids.isdisjoint(map(id, parameters)) and not is_capturing_graph():
                 self._other_optimizer_ids.add(id(optimizer))
                 for sampler in self._samplers.values():
                     sampler.find_trained_copy(parameters)
@@ -281,15 +286,17 @@ class _BlockSampler:
         element_count = SAMPLED_ELEMENT_COUNT >> min(4, (block_count // 32).bit_length())
         names = [name for name, tensor in tensors.items() if tensor.requires_grad] or list(tensors)
         generator = np.random.default_rng(0)
-        self._samplers: dict[str, ElementSampler] = {}
+        positions = {}
         self.key = ""  # equal in every job that samples the same elements
         # Matrices first: a scale near 1 hardly changes in 16 bits.
         shuffled_names = [names[index] for index in generator.permutation(len(names))]
         for name in sorted(shuffled_names, key=lambda name: tensors[name].dim() < 2)[:tensor_count]:
             shape = get_local_values(get_trained_tensor(tensors[name])).shape
-            self._samplers[name] = ElementSampler(shape, generator, element_count)
+            positions[name] = select_positions(shape, generator, element_count)
             self.key += f"{name}{list(shape)}"
         self.tensors: dict[str, Tensor] = {}
+        self._names, self._sampler = list(positions), ElementSampler(list(positions.values()))
+        self.release_views = self._sampler.release_views
         self.trajectory = Trajectory(self.read_sample(tensors).cpu())
         self.may_have_trained = False  # since the load
         self.is_in_gradient_step = False  # L-BFGS computes several gradients in one step
@@ -304,30 +311,22 @@ class _BlockSampler:
         weakref.finalize(self, self._hook.close)
 
     def read_sample(self, tensors: Mapping[str, Tensor]) -> Tensor:
-        samples: list[Tensor] = []
-        for name, sampler in self._samplers.items():
-            sample = sampler.read_elements(tensors[name])
-            samples.append(sample.to(samples[0].device) if samples else sample)
-        return (torch.cat(samples) if len(samples) > 1 else samples[0]).float()
-
-    def release_views(self) -> None:
-        for sampler in self._samplers.values():
-            sampler.release_view()
+        return self._sampler.read_values([tensors[name] for name in self._names])
 
     def find_edited_tensors(self) -> set[str]:
         """Return the sampled tensors that changed since the load other than by gradient steps."""
-        sizes = [len(x.read_elements(self.tensors[name])) for name, x in self._samplers.items()]
-        pairs = zip(self._samplers, self.trajectory.is_edited.split_with_sizes(sizes), strict=True)
+        sizes = [positions.shape[1] for positions in self._sampler.positions]
+        pairs = zip(self._names, self.trajectory.is_edited.split_with_sizes(sizes), strict=True)
         return {name for name, is_edited in pairs if is_edited.any()}
 
     def record_load(
         self, tensors: Mapping[str, Tensor], version: Version, history: list[Tensor]
     ) -> None:
         self._read_pending_samples()
-        values = {name: convert_to_tensor(version.tensors[name]) for name in self._samplers}
+        values = {name: convert_to_tensor(version.tensors[name]) for name in self._names}
         after = self.read_sample(tensors).cpu()
         self.trajectory.record_load(after, self.read_sample(values), history)
-        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
+        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._names}
         self.may_have_trained = self._are_steps_visible = self.follows_gradient_step = False
         self._write_count, self._trained_copies = self._count_writes(), []
         self._hook.close()
@@ -363,7 +362,7 @@ class _BlockSampler:
         self._trained_copies = list(filter(self._is_copy, parameters)) or self._trained_copies
 
     def record_final_values(self, tensors: Mapping[str, Tensor]) -> None:
-        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._samplers}
+        self.tensors = {name: get_trained_tensor(tensors[name]) for name in self._names}
         is_assigned = self._count_writes() - self._write_count in (1, 2)
         is_assigned = is_assigned and not any(map(self._is_copy, self._trained_copies))
         interval = Interval.ASSIGNMENT if is_assigned else Interval.UNKNOWN
@@ -388,18 +387,22 @@ class _BlockSampler:
         return torch.equal(sample, other.to(sample))
 
     def _sample_first_tensor(self, tensor: Tensor) -> Tensor:
-        return next(iter(self._samplers.values())).read_elements(tensor)
+        return self._sampler.read_values([tensor])
 
     def _get_first_tensor(self) -> Any:
         return next(iter(self.tensors.values()))
 
     def _take_sample(self, interval: Interval) -> None:
         with self._lock:
-            self._pending.append(
-                (sample := self.read_sample(self.tensors), interval, self._gradient)
-            )
+            sample = self._sampler.read_sample(list(self.tensors.values()))
+            previous = self._pending[-1][0] if self._pending else self.trajectory.current
+            if is_new := sample is not previous or interval is Interval.MODE_SWITCH:
+                self._pending.append((sample, interval, self._gradient))
         self._write_count = self._count_writes()
-        if sample.is_cpu or len(self._pending) >= MAX_PENDING_SAMPLES:
+        max_count = MAX_PENDING_SAMPLES
+        if sample.is_cpu:  # another change decides whether the next gradient is sampled
+            max_count = MAX_HOST_SAMPLES if interval is Interval.GRADIENT_STEP else 1
+        if is_new and len(self._pending) >= max_count:
             self._read_pending_samples()
 
     def _read_pending_samples(self) -> None:

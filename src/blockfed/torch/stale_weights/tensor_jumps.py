@@ -17,6 +17,7 @@ from blockfed.site.updates.rounding import MAX_DRIFT
 from blockfed.torch.parallel.host_copy import get_trained_tensor
 from blockfed.torch.stale_weights.constraint_edits import ConstraintEdits
 from blockfed.torch.stale_weights.orthogonal_edits import OrthogonalEdits
+from blockfed.torch.stale_weights.sampling import ElementSampler, Positions
 from blockfed.torch.stale_weights.trajectory import (
     MAX_EXACT_RATIO,
     MIN_ELEMENT_COUNT,
@@ -30,7 +31,7 @@ RUN_LENGTH = 32  # a smaller tensor could approach an earlier state by chance
 SEGMENT_LENGTH = RUN_LENGTH // 2
 MAX_DISTANCE_RATIO = 0.5  # to a state after a jump, over the least distance since the load
 COPY_TOLERANCE = 2**-7  # relative, for a checkpoint in bfloat16
-MAX_PENDING_SAMPLES = 64  # reading them synchronizes the device
+MAX_PENDING_SAMPLES = 64  # reading them synchronizes a device, and warms up a CPU's caches
 
 
 class RunSampler:
@@ -40,7 +41,7 @@ class RunSampler:
     """
 
     def __init__(self, tensors: Mapping[str, Tensor]) -> None:
-        self._indexes: dict[str, tuple[Tensor, ...]] = {}
+        positions: dict[str, Positions] = {}
         self.column_offsets: list[int] = []  # in a run, between two elements of one column
         self._rows: list[Tensor] = []  # of each run's elements
         for name, tensor in sorted(tensors.items()):
@@ -56,22 +57,19 @@ class RunSampler:
                 indexes = np.unravel_index(offsets, shape)
                 self._rows.append(torch.from_numpy(offsets // row_length))
                 self.column_offsets.append(min(row_length, SEGMENT_LENGTH))
-                self._indexes[name] = tuple(
-                    torch.tensor(indexes[i], device="cpu") for i in np.argsort(order)
-                )
-        self.names = list(self._indexes)
-        elements = [(name, [int(x[0]) for x in self._indexes[name]]) for name in self.names]
+                positions[name] = np.array(indexes)[np.argsort(order)]
+        self.names = list(positions)
+        elements = [(name, x[:, 0].tolist()) for name, x in positions.items()]
         self.key = blake3(repr(elements).encode()).hexdigest(16)  # equal for the same elements
+        self._sampler = ElementSampler(list(positions.values()))
+        self._vector = self._sample = torch.empty(0, device="cpu")  # its last result
+        self.release_views = self._sampler.release_views
         self.select_tensors(tensors)
 
     def select_tensors(self, tensors: Mapping[str, Tensor]) -> None:
         self.tensors = [get_trained_tensor(tensors[name]) for name in self.names]
         self.named_tensors = dict(zip(self.names, self.tensors, strict=True))
         self.release_views()
-
-    def release_views(self) -> None:
-        self._addresses: list[int] = []
-        self._runs: list[Tensor] = []  # views, which are slow to create
 
     def list_partners(self) -> Tensor:
         """Return the `partners` of `ConstraintEdits`."""
@@ -83,33 +81,14 @@ class RunSampler:
 
     def read_values(self, tensors: Mapping[str, Tensor]) -> Tensor:
         """Return the sample of any full tensors, in host memory."""
-        runs = self._select_runs([tensors[name] for name in self.names])
-        return torch.cat(runs).view(-1, RUN_LENGTH).float().cpu()
+        values = self._sampler.read_values([tensors[name] for name in self.names])
+        return values.view(-1, RUN_LENGTH).cpu()
 
     def read_sample(self) -> Tensor:
-        """Return the sample of the training tensors, without synchronizing their device."""
-        if (addresses := [tensor.data_ptr() for tensor in self.tensors]) != self._addresses:
-            self._runs = self._select_runs(self.tensors)
-            are_views = all(run._is_view() for run in self._runs)
-            self._addresses = addresses if are_views else []
-        return torch.cat(self._runs).view(-1, RUN_LENGTH)
-
-    def _select_runs(self, tensors: list[Tensor]) -> list[Tensor]:
-        pairs = zip(self.names, tensors, strict=True)
-        runs = [view for name, tensor in pairs for view in self._select_run(name, tensor)]
-        return [run if run.device == runs[0].device else run.to(runs[0].device) for run in runs]
-
-    def _select_run(self, name: str, tensor: Tensor) -> list[Tensor]:
-        values, indexes = get_local_values(tensor), self._indexes[name]
-        offsets = sum(
-            index * stride for index, stride in zip(indexes, values.stride(), strict=True)
-        )
-        assert isinstance(offsets, Tensor)
-        for length in (RUN_LENGTH, SEGMENT_LENGTH):
-            if bool((offsets.view(-1, length).diff() == 1).all()):
-                starts = (offsets[::length] + int(values.storage_offset())).tolist()
-                return [values.as_strided((length,), (1,), start) for start in starts]
-        return [values[indexes]]  # the memory layout has changed, or is not dense
+        """Return that of the training tensors, as in `ElementSampler.read_sample`."""
+        if (vector := self._sampler.read_sample(self.tensors)) is not self._vector:
+            self._vector, self._sample = vector, vector.view(-1, RUN_LENGTH)
+        return self._sample
 
 
 class _Jump(NamedTuple):
@@ -147,10 +126,12 @@ class TensorJumpCheck:
         self._is_merge_edit, self._is_other_edit = self._is_stepped.repeat(2, 1)
         self._is_write_expected, self._are_steps_observed = False, True
         self._pending: list[tuple[Tensor, bool, bool, list[Tensor]]] = []
+        self._last_sample = loaded
         self._jumps: dict[int, _Jump] = {}  # the last one of each tensor
 
     def stack_states(self, last_sample: Tensor | None = None) -> Tensor:
         """Return the loaded version, followed by the states that the module had with it."""
+        self._read_pending_samples()
         last_sample = self._current if last_sample is None else last_sample
         return torch.stack([self._version, self._loaded, last_sample])
 
@@ -163,11 +144,15 @@ class TensorJumpCheck:
         self._are_steps_observed = False
 
     def take_sample(self, follows_step: bool) -> None:
-        sample = self.sampler.read_sample()
-        matches = self._orthogonal_edits.take_sample(self.sampler.named_tensors, not follows_step)
-        self._pending.append((sample, follows_step, self._is_write_expected, matches))
+        sample, is_expected = self.sampler.read_sample(), self._is_write_expected
+        is_unchanged, self._last_sample = sample is self._last_sample, sample
         self._is_write_expected = False
-        if sample.is_cpu or len(self._pending) >= MAX_PENDING_SAMPLES:
+        if is_unchanged and not follows_step:
+            self._orthogonal_edits.count_sample()
+            return
+        matches = self._orthogonal_edits.take_sample(self.sampler.named_tensors, not follows_step)
+        self._pending.append((sample, follows_step, is_expected, matches))
+        if len(self._pending) >= MAX_PENDING_SAMPLES or self._orthogonal_edits.is_search_over:
             self._read_pending_samples()
 
     def finish_samples(self) -> None:
@@ -208,7 +193,7 @@ class TensorJumpCheck:
         tensors = self.sampler.named_tensors
         for sample, entry in zip(samples, self._pending, strict=True):
             _, follows_step, is_expected, matches = entry
-            previous, self._current = self._current, sample.float()
+            previous, self._current = self._current, sample
             if torch.equal(previous, self._current):
                 continue
             if follows_step:

@@ -69,7 +69,7 @@ class Trajectory:
     """Samples are vectors in host memory."""
 
     def __init__(self, sample: Tensor) -> None:
-        self._initial = self._loaded = self._current = sample
+        self._initial = self._loaded = self.current = sample
         self._range = sample, sample  # each element's minimum and maximum since the load
         self._last_interval = Interval.UNKNOWN  # of the last change
         self._version: Tensor | None = None
@@ -92,7 +92,7 @@ class Trajectory:
         # A state that equals the loaded one up to rounding lacks no training.
         self._states = [x for x in states if not is_accumulated_rounding(after.numpy(), x.numpy())]
         self._is_first_version &= self._version is None or torch.equal(version, self._version)
-        self._version, self._loaded, self._current = version, after, after
+        self._version, self._loaded, self.current = version, after, after
         self._first_changes, self._jumps, self._range = [], [], (after.clone(), after.clone())
         self._discarded_states, self._pull = [], torch.zeros_like(after)
         self._last_step, self.is_edited = None, torch.zeros_like(after, dtype=torch.bool)
@@ -104,28 +104,26 @@ class Trajectory:
 
     def record_restore(self, sample: Tensor) -> None:
         """The site has left training out, which a stale copy would still hold."""
-        if not torch.equal(sample, self._current):
-            self._discarded_states, self._current = [self._current], sample
+        if not torch.equal(sample, self.current):
+            self._discarded_states, self.current = [self.current], sample
             self._last_step = None
 
     def record_sample(self, sample: Tensor, interval: Interval, gradient: Tensor | None) -> None:
         """`gradient` is the last one of the first elements of `sample`, on any device."""
-        previous, self._current = self._current, sample
+        previous, self.current = self.current, sample
         if interval is Interval.MODE_SWITCH:
             for bounds in (self._range, self._last_step[1] if self._last_step else self._range):
                 bounds[0].clamp_max_(sample)
                 bounds[1].clamp_min_(sample)
             return
-        if (
-            torch.equal(sample, previous)
-            or not 0 < (norm := float(torch.dist(sample, previous))) < math.inf
-        ):
+        change = sample - previous
+        if not 0 < (norm := math.sqrt(change.dot(change))) < math.inf:
             return
         is_routine = interval is Interval.GRADIENT_STEP and len(self._first_changes) == 3
         if not (changed_share := is_routine or _compute_changed_share(previous, sample)):
             return
         if len(self._first_changes) < 3:
-            is_descent = _compute_descent_cosine(sample - previous, gradient) >= MIN_COSINE
+            is_descent = _compute_descent_cosine(change, gradient) >= MIN_COSINE
             is_replaced = changed_share >= MIN_REPLACED_SHARE and not is_descent
             self._first_changes.append((interval, is_replaced))
         self._change_count += 1
@@ -148,7 +146,7 @@ class Trajectory:
                 jumps = [
                     jump
                     for jump in self._find_jumps(previous, norm, interval)[:1]
-                    if _is_aimed_at_state(sample - previous, jump.state - previous, gradient)
+                    if _is_aimed_at_state(change, jump.state - previous, gradient)
                     and not _is_shrinkage(previous, sample, jump.state)
                 ]
                 if not jumps and self._last_interval is Interval.GRADIENT_STEP:
@@ -169,12 +167,12 @@ class Trajectory:
         jumps = [jump for jump in self._jumps if not (ignores_zeroing and jump.is_zeroing)]
         shares = [jump.excess_share for jump in jumps]
         # An average with a short lag replaces the last step without a jump.
-        if self._last_step and (self._current.any() or not ignores_zeroing):
+        if self._last_step and (self.current.any() or not ignores_zeroing):
             step_end, value_range, _ = self._last_step
-            if (excess := _compute_excess(self._current, value_range)).any():
+            if (excess := _compute_excess(self.current, value_range)).any():
                 shares += [x.excess_share for x in self._find_stale_averages(step_end, 0, excess)]
         for jump in jumps:
-            share = self._project(self._current, jump.state)
+            share = self._project(self.current, jump.state)
             if share >= MIN_REVERTED_SHARE and not jump.excess_share:
                 shares.append(share)
         return min(max(shares, default=0), 1)
@@ -183,7 +181,7 @@ class Trajectory:
     def is_pulled_back(self) -> bool:
         """Changes between the optimizer's steps add up to a move toward an earlier state."""
         # Handwritten momentum may point there too, but it follows the site's own steps.
-        step_cosine = _compute_cosine(self._pull, self._current - self._loaded - self._pull)
+        step_cosine = _compute_cosine(self._pull, self.current - self._loaded - self._pull)
         return step_cosine < MIN_COSINE and any(
             self._compute_excess_share(self._pull, state) >= MIN_EXCESS_SHARE
             for state in (self._states if self._pull.any() else ())
@@ -212,9 +210,9 @@ class Trajectory:
             element_count = int((state != self._loaded).sum())
             if not element_count:
                 continue
-            ratio = _compute_distance_ratio(previous, self._current, state)
+            ratio = _compute_distance_ratio(previous, self.current, state)
             must_be_exact = interval is Interval.ASSIGNMENT or element_count < MIN_ELEMENT_COUNT
-            share = self._project(self._current, state) - max(self._project(previous, state), 0)
+            share = self._project(self.current, state) - max(self._project(previous, state), 0)
             max_ratio = MAX_EXACT_RATIO if must_be_exact else MAX_DISTANCE_RATIO
             if ratio <= max_ratio and share >= MIN_REVERTED_SHARE:
                 jumps.append(_Jump(state, norm, ratio, self._change_count))
@@ -225,10 +223,10 @@ class Trajectory:
 
         If the jump mostly retracts the site's own steps, only its `excess` points at the state.
         """
-        jumps, change, steps = [], self._current - previous, previous - self._loaded
+        jumps, change, steps = [], self.current - previous, previous - self._loaded
         for state in reversed(self._states):
             share = self._compute_excess_share(excess, state)
-            if share < MIN_EXCESS_SHARE or _is_shrinkage(previous, self._current, state):
+            if share < MIN_EXCESS_SHARE or _is_shrinkage(previous, self.current, state):
                 continue
             offset = state - self._loaded
             is_retraction = _compute_cosine(share * offset - change, steps) >= MIN_RETRACTION_COSINE
@@ -236,7 +234,7 @@ class Trajectory:
                 _compute_cosine(change, offset) >= MIN_COSINE > _compute_cosine(change, steps)
             )
             if is_retraction or (is_aimed and share < MIN_REVERTED_SHARE):
-                ratio = _compute_distance_ratio(previous, self._current, state)
+                ratio = _compute_distance_ratio(previous, self.current, state)
                 jumps.append(_Jump(state, norm, ratio, self._change_count, share))
         return jumps
 

@@ -24,6 +24,8 @@ class ChecksumReader:
     def __init__(self) -> None:
         self._layout: object = None  # of the tensors that `_groups` are views of
         self._groups: list[list[Tensor]] = []
+        self._host_layout: object = None  # the addresses and sizes of `_host_buffers`
+        self._host_buffers: list[memoryview] = []
 
     def compute_checksums(self, tensors: Iterable[Tensor]) -> Checksums:
         tensors = list(tensors)
@@ -41,16 +43,25 @@ class ChecksumReader:
     def _compute_as_on(
         self, tensors: list[Tensor], devices: list[torch.device | None]
     ) -> Checksums:
-        values: list[int | Tensor] = []
-        groups = defaultdict(list)
-        for tensor, device in zip(tensors, devices, strict=True):
-            if device is None:
-                values.append(_hash_host_tensor(tensor))
-            else:
-                groups[device, tensor.dtype].append(tensor)
-        for views in self._get_groups(list(groups.values())):
-            values.append(torch.cat(views).view(torch.int64).view(-1, COLUMN_COUNT).sum(0))
+        host_tensors = [] if any(devices) else tensors
+        groups: dict[object, list[Tensor]] = defaultdict(list)
+        for tensor, device in () if host_tensors else zip(tensors, devices, strict=True):
+            (groups[device, tensor.dtype] if device else host_tensors).append(tensor)
+        values: list[int | Tensor] = [*self._hash_host_tensors(host_tensors)]
+        if groups:
+            values += map(_sum_words, self._get_groups(list(groups.values())))
         return Checksums(values, devices)
+
+    def _hash_host_tensors(self, tensors: list[Tensor]) -> list[int]:
+        """`Tensor.numpy` is slower, and forbids any later resize of the storage."""
+        if not all(map(Tensor.is_contiguous, tensors)):
+            tensors = [x if x.is_contiguous() else _flatten_tensor(x) for x in tensors]
+        layout = list(map(Tensor.data_ptr, tensors)), [tensor.nbytes for tensor in tensors]
+        if layout != self._host_layout:
+            arrays = ((ctypes.c_char * n).from_address(x) for x, n in zip(*layout, strict=True))
+            self._host_layout, self._host_buffers = layout, [memoryview(x) for x in arrays]
+        # The optimizer's last writes are still in the cache.
+        return list(map(xxhash.xxh3_64_intdigest, reversed(self._host_buffers)))
 
     def _get_groups(self, tensor_groups: list[list[Tensor]]) -> list[list[Tensor]]:
         if _describe_layout(tensor_groups) != self._layout:
@@ -77,18 +88,17 @@ def group_by_type(tensors: Iterable[Tensor]) -> list[list[Tensor]]:
     return list(groups.values())
 
 
+@torch.inference_mode()
+def _sum_words(views: list[Tensor]) -> Tensor:
+    return torch.cat(views).view(torch.int64).view(-1, COLUMN_COUNT).sum(0)
+
+
 def _list_devices(tensors: list[Tensor]) -> list[torch.device | None]:
     return [None if tensor.is_cpu else tensor.device for tensor in tensors]
 
 
 def _describe_layout(groups: list[list[Tensor]]) -> object:
     return [(x.data_ptr(), x.numel(), x.dtype) for group in groups for x in group]
-
-
-def _hash_host_tensor(tensor: Tensor) -> int:
-    """`Tensor.numpy` is slower, and forbids any later resize of the storage."""
-    values = tensor if tensor.is_contiguous() else _flatten_tensor(tensor)
-    return xxhash.xxh3_64_intdigest((ctypes.c_char * values.nbytes).from_address(values.data_ptr()))
 
 
 def _flatten_tensor(tensor: Tensor) -> Tensor:

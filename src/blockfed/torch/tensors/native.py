@@ -1,0 +1,20 @@
+"""The optional C kernels for host tensors. See journal/step-rate.md."""
+
+import torch
+from torch import Tensor, nn
+
+try:
+    from blockfed.torch.tensors import _host_kernels
+except ImportError:  # installed without a C compiler
+    IS_NATIVE = False
+else:
+    IS_NATIVE, kernels = True, _host_kernels
+
+PLAIN_TYPES = (nn.Parameter, Tensor)
+
+
+def is_native_input(tensor: Tensor) -> bool:
+    """Return whether `data_ptr` and the strides locate its real values. FSDP2 frees storages."""
+    is_host = IS_NATIVE and type(tensor) in PLAIN_TYPES and tensor.is_cpu
+    is_dense = is_host and tensor.layout == torch.strided and not tensor.is_nested
+    return is_dense and not tensor.is_neg() and tensor.untyped_storage().data_ptr() != 0
