@@ -13,12 +13,12 @@ tests:
         alertname: BlockfedQuorumLost
         exp_alerts:
           - exp_labels: {federation: f, severity: critical}
-            exp_annotations: {summary: "No replica leads, so nothing commits."}
+            exp_annotations: {runbook: "docs/runbooks.md#no-quorum", summary: "No replica leads, so nothing commits."}
       - eval_time: 16m
         alertname: BlockfedNodeUnhealthy
         exp_alerts:
           - exp_labels: {federation: f, role: replica, node: a, severity: warning}
-            exp_annotations: {summary: "a at  is down or unhealthy."}
+            exp_annotations: {runbook: "docs/runbooks.md#a-node-is-unhealthy", summary: "a at  is down or unhealthy."}
   - name: an exposed disk, unless the newer replica returns at once
     interval: 1m
     input_series:
@@ -29,7 +29,7 @@ tests:
         alertname: BlockfedDataLost
         exp_alerts:
           - exp_labels: {node: a, severity: critical}
-            exp_annotations: {summary: "a lacks data that was committed, and waits for an operator."}
+            exp_annotations: {runbook: "docs/runbooks.md#committed-data-is-lost", summary: "a lacks data that was committed, and waits for an operator."}
   - name: the third hold in a row
     interval: 1m
     input_series:
@@ -40,7 +40,7 @@ tests:
         alertname: BlockfedBlockHeld
         exp_alerts:
           - exp_labels: {federation: f, block: mri, severity: warning}
-            exp_annotations: {summary: Block mri was held in the last 3 rounds.}
+            exp_annotations: {runbook: "docs/runbooks.md#a-block-is-held-repeatedly", summary: Block mri was held in the last 3 rounds.}
       - {eval_time: 3m, alertname: BlockfedBlockHeld}
   - name: the fifth version that is worse than the best
     interval: 1m
@@ -52,7 +52,7 @@ tests:
         alertname: BlockfedEvaluationRegressed
         exp_alerts:
           - exp_labels: {federation: f, metric: auc, severity: warning}
-            exp_annotations: {summary: Metric auc was worse than its best in the last 5 versions.}
+            exp_annotations: {runbook: "docs/runbooks.md#the-model-got-worse", summary: Metric auc was worse than its best in the last 5 versions.}
       - {eval_time: 2m, alertname: BlockfedEvaluationRegressed}
   - name: a site with an agreement alert
     interval: 1m
@@ -63,7 +63,7 @@ tests:
         alertname: BlockfedSiteDisagrees
         exp_alerts:
           - exp_labels: {federation: f, severity: warning}
-            exp_annotations: {summary: A site's updates disagree with the others'. `blockfed status` names it.}
+            exp_annotations: {runbook: "docs/data-quality.md#naming-a-bad-site", summary: A site's updates disagree with the others'. `blockfed status` names it.}
       - {eval_time: 1m, alertname: BlockfedSiteDisagrees}
   - name: only the replica that stays behind
     interval: 1m
@@ -76,7 +76,7 @@ tests:
         alertname: BlockfedReplicaLagging
         exp_alerts:
           - exp_labels: {federation: f, node: b, severity: warning}
-            exp_annotations: {summary: b is 10 versions behind.}
+            exp_annotations: {runbook: "docs/runbooks.md#a-replica-is-down-or-lags", summary: b is 10 versions behind.}
   - name: a full and a filling disk, but not a steady one
     interval: 1m
     input_series:
@@ -91,9 +91,9 @@ tests:
         alertname: BlockfedDiskFilling
         exp_alerts:
           - exp_labels: {node: full, severity: warning}
-            exp_annotations: {summary: "The disk of full is 90% full, or will be full within a day."}
+            exp_annotations: {runbook: "docs/runbooks.md#a-disk-is-filling", summary: "The disk of full is 90% full, or will be full within a day."}
           - exp_labels: {node: filling, severity: warning}
-            exp_annotations: {summary: "The disk of filling is 90% full, or will be full within a day."}
+            exp_annotations: {runbook: "docs/runbooks.md#a-disk-is-filling", summary: "The disk of filling is 90% full, or will be full within a day."}
   - name: a delayed round names what it waits for
     interval: 1m
     input_series:
@@ -104,7 +104,7 @@ tests:
         alertname: BlockfedRoundDelayed
         exp_alerts:
           - exp_labels: {waiting_for: a worker, severity: warning}
-            exp_annotations: {summary: "The open round is overdue, and waits for a worker."}
+            exp_annotations: {runbook: "docs/runbooks.md#a-round-is-late", summary: "The open round is overdue, and waits for a worker."}
   - name: an overdue round, unless it is paused; an expiring certificate
     interval: 1m
     input_series:
@@ -116,14 +116,14 @@ tests:
         alertname: BlockfedRoundOverdue
         exp_alerts:
           - exp_labels: {node: a, severity: critical}
-            exp_annotations: {summary: The open round is more than five minutes past its deadline.}
+            exp_annotations: {runbook: "docs/runbooks.md#a-round-is-late", summary: The open round is more than five minutes past its deadline.}
       - {eval_time: 15m, alertname: BlockfedRoundOverdue}
       - {eval_time: 5m, alertname: BlockfedCertificateExpiring}
       - eval_time: 15m
         alertname: BlockfedCertificateExpiring
         exp_alerts:
           - exp_labels: {node: a, severity: warning}
-            exp_annotations: {summary: The certificate of a expires within a week.}
+            exp_annotations: {runbook: "docs/runbooks.md#a-certificate-is-expiring", summary: The certificate of a expires within a week.}
   - name: a lost region, unless it returns at once
     interval: 1m
     input_series:
@@ -134,4 +134,4 @@ tests:
         alertname: BlockfedRegionLost
         exp_alerts:
           - exp_labels: {federation: f, region: eu, severity: warning}
-            exp_annotations: {summary: Region eu accepts no uploads.}
+            exp_annotations: {runbook: "docs/runbooks.md#a-region-is-lost", summary: Region eu accepts no uploads.}

@@ -8,6 +8,7 @@ import struct
 import subprocess
 import sys
 from importlib.resources import files
+from pathlib import Path
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
@@ -212,3 +213,13 @@ def test_health_reports_a_lost_quorum(tmp_path):
 
         wait_until(lambda: get_statuses() == [503, 503])
         run_command(cluster, "health", expected_status=1)
+
+
+def test_each_alert_links_a_section_of_the_manual():
+    rules = (files("blockfed.server.monitoring") / "alerts.yml").read_text()
+    links = re.findall(r"runbook: (.*)#(.*)", rules)
+
+    assert len(links) == rules.count("- alert:")
+    for path, anchor in links:
+        text = (Path(__file__).parents[2] / path).read_text().lower()
+        assert f"# {anchor.replace('-', ' ')}\n" in text

@@ -1,6 +1,6 @@
 """Suspends the service while the history lacks a committed version, until an operator decides.
 
-Besides the cases in docs/operations.md, an old disk stays undetected in these:
+Besides the cases in docs/runbooks.md, an old disk stays undetected in these:
 
 - The disk is from between two restores, and the witnesses have statements only from a leader of
   release 0.3.0 or earlier.
