@@ -184,12 +184,12 @@ def test_slow_worker_is_suspended_and_returns_with_a_share_that_follows_its_rate
         group.demands = dict.fromkeys(group.demands, FULL_RATE)
         await asyncio.sleep(5)
         group.capacities["c"] /= factor
-        assert await measure_exclusion_seconds(group, "c") < 4
+        assert await measure_exclusion_seconds(group, "c") < {3: 7, 10: 4.5}[factor]
         await asyncio.sleep(30)
         assert group.list_excluded_names() == "c"
 
         group.demands, group.upload_ids = dict.fromkeys(group.demands, 0), ()
-        assert await measure_exclusion_seconds(group, "") < 5
+        assert await measure_exclusion_seconds(group, "") < 13
         assert group.pool.get_shares("abcdef") == {"c": pytest.approx(0.75 / factor, rel=0.25)}
 
         group.capacities["c"] = FULL_RATE
@@ -218,7 +218,7 @@ def test_slow_machine_is_suspended_with_all_of_its_processes():
         group.capacities |= dict.fromkeys("ab", FULL_RATE / 5)
         return await measure_exclusion_seconds(group, "ab")
 
-    assert run_group(scenario, "abcdefgh", "wwxxyyzz") < 4
+    assert run_group(scenario, "abcdefgh", "wwxxyyzz") < 7
 
 
 @pytest.mark.parametrize(
@@ -236,6 +236,32 @@ def test_healthy_worker_at_which_streams_queue_is_not_suspended(demands, capacit
         return await measure_exclusion_seconds(group, "c")
 
     assert run_group(scenario) == math.inf
+
+
+def test_last_busy_worker_is_not_compared_with_the_probes_of_idle_ones():
+    """Many streams reach only a quarter of the rate of a probe."""
+
+    async def scenario(group):
+        group.demands = dict.fromkeys(group.demands, FULL_RATE)
+        await asyncio.sleep(5)
+        group.demands = dict.fromkeys(group.demands, 0) | {"c": FULL_RATE}
+        group.capacities = dict.fromkeys(group.demands, 4 * FULL_RATE) | {"c": 0.6 * FULL_RATE}
+        return await measure_exclusion_seconds(group, "c"), group.probe_count > 0
+
+    assert run_group(scenario) == (math.inf, True)
+
+
+@pytest.mark.parametrize(("factor", "seconds"), [(4, 4), (100, 2)])
+def test_brief_dip_of_a_workers_rate_suspends_nobody(factor, seconds):
+    async def scenario(group):
+        group.demands = dict.fromkeys(group.demands, FULL_RATE)
+        await asyncio.sleep(5)
+        group.capacities["c"] /= factor
+        await asyncio.sleep(seconds)
+        group.capacities["c"] = FULL_RATE
+        return await measure_exclusion_seconds(group, "c"), group.probe_count > 0
+
+    assert run_group(scenario) == (math.inf, True)
 
 
 @pytest.mark.parametrize(("demand", "expected_count"), [(0, 2), (FULL_RATE, 5)])
@@ -311,4 +337,4 @@ def test_command_ends_when_one_of_its_workers_is_found_slow():
             await group.send_folds()
         return get_monotonic_time() - started_at
 
-    assert run_group(scenario) < 4
+    assert run_group(scenario) < 5

@@ -3,7 +3,7 @@
 A symptom does not identify its cause: a fold also waits for its backup, a failed transfer has two
 ends, and a full link stalls healthy streams. So, in this order:
 
-1. A worker that receives at under 45% of its peers' rate is suspended for the rest of the round's
+1. A worker that receives at under 35% of its peers' rate is suspended for the rest of the round's
    transfers. It returns with a share that fits its rate.
 2. If a probe of the failed link fails too, the end with more failed links is suspended: one process
    for 5 s, or a machine with several failed processes for 20 s. Each repetition takes four times
@@ -22,7 +22,9 @@ from typing import NamedTuple
 from blockfed.server.coordinator.rules.failure_policy import Fault, Verdict, judge_workers
 from blockfed.server.coordinator.rules.health import HealthTable, Link, WorkerHealth
 
-MAX_SLOW_RATIO = 0.45  # of its peers' rate; healthy machines differ by a factor of 2
+# Of its peers' rate. Above it, work stealing costs less than the resends after a suspension.
+MAX_SLOW_RATIO = 0.35
+MAX_QUEUED_RATIO = 0.45  # of the median rate of one stream
 MIN_RECOVERED_RATIO = 0.7
 SHARE_MARGIN = 0.75  # a share that is too high delays every site; a low one wastes little
 MIN_SHARE_CHANGE = 1.25
@@ -113,7 +115,20 @@ def compute_speed(
     own_rate = table.compute_rate(worker, probed_at)
     if own_rate is None or not reference_rates:
         return None
-    return own_rate / statistics.median_low(reference_rates)
+    reference_rate = statistics.median_low(reference_rates)
+    if worker.ingress.has_queue(MIN_QUEUED_STREAM_COUNT):
+        # A probe of an idle worker is far faster than hundreds of streams at a busy one.
+        others = (other for other in table.workers.values() if other not in candidates)
+        peak_rate = statistics.median_high(other.ingress.peak_bytes_per_second for other in others)
+        reference_rate = min(reference_rate, peak_rate) or reference_rate
+    return own_rate / reference_rate
+
+
+def count_required_probes(complaint: Complaint, share: float) -> int:
+    """Return how many probes in a row must find a worker slow, which a brief dip must not do."""
+    if complaint.symptom is not Symptom.QUEUED_STREAMS:
+        return 1  # that symptom has already lasted for seconds
+    return 2 if share < SHARE_MARGIN * MAX_SLOW_RATIO / 2 else 4
 
 
 def revise_share(share: float, speed: float) -> float:
@@ -133,7 +148,7 @@ def list_queued_workers(workers: Collection[WorkerHealth]) -> list[WorkerHealth]
         for worker in workers
         if (count := worker.ingress.stream_count)
     }
-    limit = MAX_SLOW_RATIO * statistics.median_high(rates.values() or [0])
+    limit = MAX_QUEUED_RATIO * statistics.median_high(rates.values() or [0])
     queued = [w for w in rates if w.ingress.has_queue(MIN_QUEUED_STREAM_COUNT)]
     # It is also the limit once the others have finished.
     is_last = 2 * len(rates) <= len(workers)

@@ -34,6 +34,7 @@ class IngressWindow:
     """What a worker has received in the last seconds, from the counters of its reports."""
 
     def __init__(self) -> None:
+        self.peak_bytes_per_second = 0.0
         self._samples: deque[Ingress] = deque()
 
     def add_sample(self, sample: Ingress) -> None:
@@ -41,6 +42,7 @@ class IngressWindow:
         samples.append(sample)
         while len(samples) > 1 and sample.seconds - samples[1].seconds >= INGRESS_WINDOW_SECONDS:
             samples.popleft()
+        self.peak_bytes_per_second = max(self.peak_bytes_per_second, self.bytes_per_second)
 
     @property
     def bytes_per_second(self) -> float:
@@ -90,6 +92,7 @@ class WorkerHealth:
         peak_decay = 0.5 ** (seconds / PEAK_HALF_LIFE_SECONDS)
         self.peak_latency_seconds *= peak_decay
         self.peak_pause_seconds *= peak_decay
+        self.ingress.peak_bytes_per_second *= peak_decay
         self.paused_seconds *= 0.5 ** (seconds / PAUSE_HALF_LIFE_SECONDS)
         self.complaint_score *= 0.5 ** (seconds / COMPLAINT_HALF_LIFE_SECONDS)
 

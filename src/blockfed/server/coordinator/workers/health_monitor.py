@@ -1,6 +1,7 @@
 """Runs one group's detectors and probes, and applies what the failure policy decides."""
 
 import asyncio
+import itertools
 import logging
 import math
 from collections.abc import Callable, Coroutine, Mapping, Sequence
@@ -9,10 +10,12 @@ from typing import Any, NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time
 from blockfed.server.coordinator.rules.blame import (
+    Blame,
     Complaint,
     Symptom,
     assign_blame,
     compute_speed,
+    count_required_probes,
     list_queued_workers,
     revise_share,
 )
@@ -31,7 +34,7 @@ SILENCE_PROBE_FRACTION = 0.5  # of an unusual wait, so that the probes end at ab
 MAX_PROBED_MACHINE_COUNT = 3  # for one complaint
 # Between two probes of a worker at which streams queue. It doubles while they find no fault.
 MIN_QUEUE_PROBE_SECONDS, MAX_QUEUE_PROBE_SECONDS = 1, 8
-MIN_IDLE_SECONDS = 2  # longer than the gap between a commit and its downloads
+MIN_IDLE_SECONDS = 10  # longer than a gap in a version's downloads
 IDLE_SHARE_PROBE_SECONDS = 60
 BUSY_SHARE_PROBE_SECONDS = 600  # a new share then costs resent chunks
 
@@ -94,17 +97,10 @@ class HealthMonitor:
 
     async def resolve_complaint(self, complaint: Complaint) -> None:
         """Probe the workers of `complaint`, and suspend those that are to blame."""
-        probed_at = get_monotonic_time()
-        if complaint.symptom is Symptom.FAILED_TRANSFER:
-            await self.prober.probe_link(*complaint.workers)
-        else:
-            workers = (*complaint.workers, *complaint.partners)
-            by_machine = {w.info.machine: w for w in reversed(workers)}
-            probed = [worker for worker in dict.fromkeys(workers) if worker in by_machine.values()]
-            await self.prober.measure_rates(probed[:MAX_PROBED_MACHINE_COUNT])
-        if any(w.info.worker_id not in self.table.workers for w in complaint.workers):
-            return  # the end of a process explains it
-        blame = assign_blame(self.table, complaint, probed_at, get_monotonic_time())
+        for count in itertools.count(1):
+            blame = await self._probe_complaint(complaint)
+            if blame.share is None or count >= count_required_probes(complaint, blame.share):
+                break
         for worker in blame.workers:
             worker.complaint_score += blame.complaint_score
         cause = complaint.cause
@@ -141,6 +137,19 @@ class HealthMonitor:
             table.suspensions[worker.info.worker_id] = new
         self.update_verdicts()
         self._on_change()
+
+    async def _probe_complaint(self, complaint: Complaint) -> Blame:
+        probed_at = get_monotonic_time()
+        if complaint.symptom is Symptom.FAILED_TRANSFER:
+            await self.prober.probe_link(*complaint.workers)
+        else:
+            workers = (*complaint.workers, *complaint.partners)
+            by_machine = {w.info.machine: w for w in reversed(workers)}
+            probed = [worker for worker in dict.fromkeys(workers) if worker in by_machine.values()]
+            await self.prober.measure_rates(probed[:MAX_PROBED_MACHINE_COUNT])
+        if any(w.info.worker_id not in self.table.workers for w in complaint.workers):
+            return Blame()  # the end of a process explains it
+        return assign_blame(self.table, complaint, probed_at, get_monotonic_time())
 
     async def _probe_silence(self, worker: WorkerHealth) -> None:
         await self.prober.probe_silence(worker)
