@@ -1,5 +1,6 @@
 """The guard's decisions, in a block's first round and against the previous round's samples."""
 
+import math
 import random
 from unittest import mock
 
@@ -456,6 +457,32 @@ def test_revoked_sites_set_no_limit_in_the_open_round():
 
     assert isinstance(guard.judge_update(updates[0], settings, EVERY_SITE), Refusal)
     assert guard.judge_update(updates[0], settings, {"site-0"}) == updates[0]
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_shortcut_for_ordinary_updates_changes_no_verdict(seed):
+    generator, ledger = random.Random(seed), Ledger()
+    sites = create_sites(f"{prefix}{index}" for prefix in "ab" for index in range(8))
+
+    def draw_update(site, sigma):
+        count, steps, norm, buffer_norm = (generator.lognormvariate(0, sigma) for _ in range(4))
+        step_count = generator.choice([None, math.ceil(50 * steps)])
+        return create_update(
+            site, count=math.ceil(500 * count), norm=norm, buffer_norm=buffer_norm
+        ).replace(step_count=step_count)
+
+    for prefix in "ab":  # the sites of the first round become the older samples
+        count, sigma = generator.randint(1, 8), generator.choice([0.1, 3])
+        updates = [draw_update(f"{prefix}{index}", sigma) for index in range(count)]
+        ledger = run_round(updates, sites, ledger)[1]
+    guard, settings = OutlierFilter(LAYOUT, ledger), Settings()
+    updates = [draw_update(generator.choice(["a0", "b0", "c"]), 4) for _ in range(200)]
+
+    verdicts = [guard.judge_update(update, settings, EVERY_SITE) for update in updates]
+
+    assert any(guard._is_ordinary(update, settings) for update in updates)
+    with mock.patch.object(OutlierFilter, "_is_ordinary", return_value=False):
+        assert verdicts == [guard.judge_update(update, settings, EVERY_SITE) for update in updates]
 
 
 def test_enrolled_sites_are_scanned_once_for_each_change():

@@ -32,6 +32,8 @@ def select_newest_sites(
     sites: Collection[str], ages: Mapping[str, int], min_round_count: int = 1
 ) -> set[str]:
     """Return the `sites` of the newest rounds that have `MIN_SAMPLE_COUNT` of them."""
+    if not ages:
+        return set(sites)
     newest_ages = sorted(ages.get(site, 0) for site in sites)[:MIN_SAMPLE_COUNT]
     max_age = max([min_round_count - 1, *newest_ages])
     return {site for site in sites if ages.get(site, 0) <= max_age}
@@ -42,6 +44,8 @@ def has_common_growth(norms: Mapping[str, float], ages: Mapping[str, int], limit
 
     A growth beyond `HOLD_FACTOR` times `limit` has the norms of a fault, and does not count.
     """
+    if max(norms.values()) <= limit:
+        return False
     sites = [site for site, norm in norms.items() if norm > 0]
     active_norms = sorted(norms[s] for s in select_newest_sites(sites, ages, ACTIVE_ROUND_COUNT))
     newest_norms = sorted(norms[s] for s in select_newest_sites(sites, ages))
@@ -119,6 +123,12 @@ class CountLimit:
             self._other_total -= limit
         self._min_limit = max_ratio * MIN_MEDIAN_COUNT
         self._ratio = MAX_TOTAL_RATIO * max(1, max_ratio / DEFAULT_COUNT_RATIO)
+
+    @property
+    def lowest_limit(self) -> float:
+        """A lower bound on `compute_limit`."""
+        limit = min(self.ordinary_limit, self._ratio * (self._total - self.ordinary_limit))
+        return max(limit, self._min_limit)
 
     def compute_limit(self, expected_count: float | None = None, own_sample: float = 0) -> float:
         """Return the largest count that keeps its full weight.

@@ -26,20 +26,24 @@ def get_stored_samples(ledger: Ledger, block: str) -> BlockSamples:
 
 def collect_samples(updates: Iterable[AcceptedUpdate]) -> defaultdict[str, BlockSamples]:
     """Return the samples of `updates`, by block."""
-    samples = defaultdict[str, BlockSamples](lambda: {quantity: {} for quantity in Quantity})
+    columns = {quantity: defaultdict[str, dict[str, float]](dict) for quantity in Quantity}
+    norms, buffer_norms = columns[Quantity.NORM], columns[Quantity.BUFFER_NORM]
+    counts, step_counts = columns[Quantity.EXAMPLE_COUNT], columns[Quantity.STEP_COUNT]
     for update in updates:
-        buffer_norms = {block: norm for block, norm in update.buffer_norms.items() if norm}
-        steps = dict.fromkeys(update.example_counts, update.step_count) if update.step_count else {}
-        quantities: dict[Quantity, Mapping[str, float]] = {
-            Quantity.NORM: update.norms,  # a norm of 0 shows that the site has weight in the delta
-            Quantity.BUFFER_NORM: buffer_norms,
-            Quantity.EXAMPLE_COUNT: update.example_counts,
-            Quantity.STEP_COUNT: steps,
-        }
-        site = update.site
-        for quantity, values in quantities.items():
-            for block, value in values.items():
-                samples[block][quantity][site] = value
+        site, step_count = update.site, update.step_count
+        for block, norm in update.norms.items():  # 0 shows that the site has weight in the delta
+            norms[block][site] = norm
+        for block, norm in update.buffer_norms.items():
+            if norm:
+                buffer_norms[block][site] = norm
+        for block, count in update.example_counts.items():
+            counts[block][site] = count
+            if step_count:
+                step_counts[block][site] = step_count
+    samples = defaultdict[str, BlockSamples](lambda: {quantity: {} for quantity in Quantity})
+    for quantity, values_by_block in columns.items():
+        for block, values in values_by_block.items():
+            samples[block][quantity] = values
     return samples
 
 

@@ -142,7 +142,9 @@ def seal_round(
     """Decide which blocks advance with the updates that `open_round` has now."""
     open_round = open_round.copy_content()
     buffer_weights = open_round.compute_total_weights(settings)
-    parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
+    parameter_weights = buffer_weights
+    if any(update.buffer_only_blocks for update in open_round.updates.values()):
+        parameter_weights = open_round.compute_total_weights(settings, TensorKind.PARAMETER)
     schema = open_round.layout.schema
     cohorts = find_smallest_cohorts(schema, settings, open_round.updates.values(), sites)
     sealed = RoundSnapshot(
