@@ -50,6 +50,9 @@ from blockfed.transport.leader import Backoff
 REGION_CHECK_SECONDS = 10
 REGION_RETRY_SECONDS = 2  # a replica without a known region blocks restricted, unmasked updates
 MIN_RESEND_DURATION_COUNT = 4  # at a low `max_staleness`; the link to another region is slower
+# A pass visits every site, so one for each completion would cost the square of their number.
+MAX_UNDELAYED_SITE_COUNT = 1000
+PASS_SECONDS_PER_SITE = 5e-6
 
 logger = logging.getLogger(__name__)
 
@@ -109,6 +112,8 @@ class RoundScheduler:
         while True:
             if (step := self._schedule_steps(get_monotonic_time())) is None:
                 await context.scheduler_signal.wait(timeout)
+                if (site_count := len(context.state_store.sites)) > MAX_UNDELAYED_SITE_COUNT:
+                    await asyncio.sleep(site_count * PASS_SECONDS_PER_SITE)
                 continue
             try:
                 await step

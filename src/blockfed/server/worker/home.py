@@ -165,7 +165,8 @@ class HomeService:
             calls = [self._unsent_calls.pop(index).message for index in indexes]
             batch = CallBatch(worker_id=self._worker_id, session_number=session_number, calls=calls)
             await self._call_leader(leader, SEND_CALLS, batch)
-            await asyncio.sleep(due_at - get_monotonic_time())
+            if len(calls) < MAX_BATCH_CALLS:
+                await asyncio.sleep(due_at - get_monotonic_time())
 
     async def _receive_results(self, leader: Address, session_number: int) -> NoReturn:
         poll_numbers = itertools.count(1)
@@ -184,7 +185,8 @@ class HomeService:
                 self._record_result(result)
             for digest in list(self._shared_offers)[:-MAX_SHARED_OFFERS]:
                 del self._shared_offers[digest]
-            await asyncio.sleep(due_at - get_monotonic_time())
+            if len(batch.results) < MAX_BATCH_CALLS:
+                await asyncio.sleep(due_at - get_monotonic_time())
 
     def _record_result(self, result: CallResult) -> None:
         if not (call := self._unanswered_calls.pop(result.index, None)):

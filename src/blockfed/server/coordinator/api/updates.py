@@ -31,13 +31,15 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
     if request.completion:
         context.observations.sites[site.name].telemetry = request.telemetry
     deadline = get_monotonic_time() + request.poll_seconds
-    upload = context.updates.uploads_by_site.get(site.name)
-    group = context.select_upload_group(request.regions, upload.group_name if upload else None)
-    if group and request.unreachable_workers:
-        await _wait_for_replacement(context, group, site.name, request.unreachable_workers)
-    elif group and not (request.wait_while or request.completion):  # as in a stall check
-        await group.wait_for_replacement()
-    site = await context.get_enrolled_site(peer)
+    is_stall_check = not (request.wait_while or request.completion)
+    if request.unreachable_workers or is_stall_check:
+        upload = context.updates.uploads_by_site.get(site.name)
+        group = context.select_upload_group(request.regions, upload.group_name if upload else None)
+        if group and request.unreachable_workers:
+            await _wait_for_replacement(context, group, site.name, request.unreachable_workers)
+        elif group:
+            await group.wait_for_replacement()
+        site = await context.get_enrolled_site(peer)
     may_await_grant = True
     while True:
         status = await advance_update(context, site, request)
@@ -54,7 +56,8 @@ async def submit_update(context: LeaderContext, peer: Peer, request: SubmitReque
             return status
         if context.leadership.is_lost:
             raise RequestError(ErrorCode.NO_QUORUM, "this replica no longer leads")
-        if status.state is not UpdateState.WAITING:  # else a new leader has yet to record it
+        # While it is waiting, a new leader has yet to record the completion.
+        if request.completion and status.state is not UpdateState.WAITING:
             request = request.replace(completion=None)
         await context.site_signals[site.name].wait(remaining_seconds)
         site = await context.get_enrolled_site(peer)

@@ -17,6 +17,7 @@ from blockfed.protocol.errors import ErrorBody, ErrorCode, RequestError
 from blockfed.protocol.home import tags
 from blockfed.protocol.home.messages import (
     HOME_ENDPOINTS,
+    MAX_BATCH_CALLS,
     RESULT_POLL_SECONDS,
     CallBatch,
     CallResult,
@@ -26,7 +27,7 @@ from blockfed.protocol.home.messages import (
     SharedOffer,
     SiteCall,
 )
-from blockfed.protocol.limits import REPLY_UNIT_BYTES, WASTED_REQUEST_UNITS
+from blockfed.protocol.limits import REPLY_UNIT_BYTES, REQUEST_UNIT_BYTES, WASTED_REQUEST_UNITS
 from blockfed.protocol.rpc import Call, Empty, Peer, Reply, Request, Role, Router
 from blockfed.protocol.sites import GET_VERSION, RoutingReply, VersionOffer
 from blockfed.server.coordinator.context import LeaderContext
@@ -34,7 +35,7 @@ from blockfed.server.coordinator.home.routes import select_home_route
 from blockfed.transport.connections.scheduling import CALL_QUEUE
 from blockfed.transport.http.framing import MAX_DETAIL_LENGTH, decode_message
 
-MAX_BATCH_RESULTS = 1024
+CALLS_PER_TURN = 16  # of the event loop
 IDLE_SESSION_SECONDS = 60
 CACHED_OFFER_COUNT = 8
 SHARED_FIELDS = set(SharedOffer.model_fields)
@@ -55,17 +56,26 @@ class _EncodedOffer(NamedTuple):
     content: str = ""
 
 
+class _Answer(NamedTuple):
+    call: SiteCall
+    key: bytes
+    request: Record
+    reply: Record
+
+
 @dataclass(eq=False)
 class _Session:
     number: int
     poll_number: int = 0
     used_at: float = -math.inf
-    tasks: set[asyncio.Task[None]] = field(default_factory=set)
-    results: deque[tuple[CallResult, _EncodedOffer]] = field(default_factory=deque)
+    has_ended: bool = False
+    tasks: dict[object, asyncio.Task[None]] = field(default_factory=dict)
+    answers: deque[_Answer | CallResult] = field(default_factory=deque)  # the latter: errors
     changed: Signal = field(default_factory=Signal)
 
     def cancel_calls(self) -> None:
-        for task in self.tasks:
+        self.has_ended = True
+        for task in self.tasks.values():
             task.cancel()
 
 
@@ -97,27 +107,36 @@ class HomeSessions:
         return reply.replace(home=route, home_key=self._derive_key(peer).hex()) if route else reply
 
     async def start_calls(self, context: LeaderContext, worker: Peer, batch: CallBatch) -> Empty:
+        """Reply once all have started, so that a busy leader gets larger batches."""
         session = self._open_session(worker, batch)
-        for call in batch.calls:
-            session.tasks.add(task := asyncio.create_task(self._run_call(context, session, call)))
-            task.add_done_callback(session.tasks.discard)
+        for position, call in enumerate(batch.calls):
+            if position % CALLS_PER_TURN == 0:
+                await CALL_QUEUE.acquire_slot()
+                if session.has_ended or context.leadership.is_lost:
+                    raise RequestError(ErrorCode.UNAVAILABLE, "the session has ended")
+            token = object()  # a duplicate of `batch` has the same indexes
+            session.tasks[token] = asyncio.create_task(self._run_call(session, call, token))
         return Empty()
 
-    async def poll_results(self, _: LeaderContext, worker: Peer, poll: ResultPoll) -> ResultBatch:
+    async def poll_results(
+        self, context: LeaderContext, worker: Peer, poll: ResultPoll
+    ) -> ResultBatch:
         session = self._open_session(worker, poll)
         if poll.poll_number <= session.poll_number:
             raise RequestError(ErrorCode.STALE_COMMAND, f"poll {poll.poll_number} is repeated")
         session.poll_number = poll.poll_number
-        await session.changed.wait_until(lambda: bool(session.results), RESULT_POLL_SECONDS)
-        count = min(len(session.results), MAX_BATCH_RESULTS)
-        entries = [session.results.popleft() for _ in range(count)]
-        known_digests = {"", *poll.shared_digests}
-        return ResultBatch(
-            results=[result for result, _ in entries],
-            shared_offers={
-                o.digest: o.content for _, o in entries if o.digest not in known_digests
-            },
-        )
+        await session.changed.wait_until(lambda: bool(session.answers), RESULT_POLL_SECONDS)
+        results: list[CallResult] = []
+        shared_offers: dict[str, str] = {}
+        while session.answers and len(results) < MAX_BATCH_CALLS:
+            if isinstance(answer := session.answers.popleft(), _Answer):
+                answer = self._encode_answer(context, answer, shared_offers)
+            results.append(answer)
+            if len(results) % CALLS_PER_TURN == 0:  # one commit ends the polls of all sites
+                await CALL_QUEUE.acquire_slot()
+        for digest in poll.shared_digests:
+            shared_offers.pop(digest, None)
+        return ResultBatch(results=results, shared_offers=shared_offers)
 
     async def run_term(self) -> NoReturn:
         """Remove the sessions of departed workers. The term's end cancels every call."""
@@ -147,25 +166,24 @@ class HomeSessions:
         study_name = self._routes[GET_VERSION.path].router.study_name
         return tags.derive_site_key(_derive_master_key(self._secrets[0], study_name), site)
 
-    async def _run_call(self, context: LeaderContext, session: _Session, call: SiteCall) -> None:
+    async def _run_call(self, session: _Session, call: SiteCall, token: object) -> None:
+        answer: _Answer | CallResult
         try:
-            entry = await self._answer_call(context, call)
+            answer = await self._answer_call(call)
         except RequestError as error:
-            entry = _build_error_result(call, error), _EncodedOffer()
+            answer = _build_error_result(call, error)
         except Exception as exception:
             logger.exception("the handler of %s failed", call.request.path)
             detail = f"{call.request.path} raised {type(exception).__name__}"
-            internal_error = RequestError(ErrorCode.INTERNAL_ERROR, detail)
-            entry = _build_error_result(call, internal_error), _EncodedOffer()
-        session.results.append(entry)
-        if len(session.results) == 1:
+            answer = _build_error_result(call, RequestError(ErrorCode.INTERNAL_ERROR, detail))
+        finally:
+            del session.tasks[token]
+        session.answers.append(answer)
+        if len(session.answers) == 1:
             session.changed.notify()
 
-    async def _answer_call(
-        self, context: LeaderContext, call: SiteCall
-    ) -> tuple[CallResult, _EncodedOffer]:
+    async def _answer_call(self, call: SiteCall) -> _Answer:
         """Apply the checks and limits of a direct call, and run its handler."""
-        await CALL_QUEUE.acquire_slot()
         site, key = call.peer, self._authenticate_call(call)
         router, endpoint, handler = self._routes[call.request.path]
         content = call.request.message_json.encode()
@@ -177,20 +195,26 @@ class HomeSessions:
         except RequestError:
             router.charge_units(site, WASTED_REQUEST_UNITS)
             raise
-        reply = await handler(site, request)
-        await CALL_QUEUE.acquire_slot()  # one commit ends the long polls of all sites
+        return _Answer(call, key, request, await handler(site, request))
+
+    def _encode_answer(
+        self, context: LeaderContext, answer: _Answer, shared_offers: dict[str, str]
+    ) -> CallResult:
+        """Also add the shared part of an offer to `shared_offers`."""
+        call, key, request, reply = answer
         if isinstance(reply, VersionOffer) and reply.digest:
             shared = self._encode_shared_offer(reply)
-            reply = reply.replace(home=select_home_route(context, site, request.regions))
-            message_json = reply.model_dump_json(exclude=SHARED_FIELDS)
+            shared_offers[shared.digest] = shared.content
+            route = select_home_route(context, call.peer, getattr(request, "regions", None))
+            message_json = reply.replace(home=route).model_dump_json(exclude=SHARED_FIELDS)
         else:
             shared, message_json = _EncodedOffer(), reply.model_dump_json()
-        router.charge_units(site, (len(message_json) + len(shared.content)) / REPLY_UNIT_BYTES)
+        if (size := len(message_json) + len(shared.content)) > REQUEST_UNIT_BYTES:
+            self._routes[call.request.path].router.charge_units(call.peer, size / REPLY_UNIT_BYTES)
         tag = tags.compute_reply_tag(key, call.request.tag, shared.digest, message_json)
-        result = CallResult(
+        return CallResult(
             index=call.index, message_json=message_json, shared_digest=shared.digest, tag=tag
         )
-        return result, shared
 
     def _authenticate_call(self, call: SiteCall) -> bytes:
         """Return the site's key, if the call is from the holder of an unexpired certificate."""
