@@ -9,6 +9,7 @@ from blockfed.torch.boundaries.boundary import Boundary
 from blockfed.torch.declarations import fingerprints
 from blockfed.torch.stale_weights.sampling import ElementSampler, select_positions
 from blockfed.torch.tensors import native
+from blockfed.torch.tensors.checksums import ChecksumReader
 
 pytestmark = pytest.mark.skipif(not native.IS_NATIVE, reason="needs the C extension")
 
@@ -98,6 +99,21 @@ def test_element_outside_the_storage_raises(shrink_tensor):
 
     with pytest.raises((RuntimeError, ValueError), match=r"out of bounds|invalid entry"):
         sampler.read_sample([tensor])
+
+
+@pytest.mark.parametrize("is_native", [True, False])
+@pytest.mark.parametrize("size", [1, 4095, 4096, 4097, 20_000])
+def test_checksum_has_every_byte_and_the_order_of_blocks(monkeypatch, size, is_native):
+    monkeypatch.setattr(native, "IS_NATIVE", is_native)
+    tensors = [torch.randint(256, (n,), dtype=torch.uint8) for n in (8192, 0, size)]
+    expected = (reader := ChecksumReader()).compute_checksums(tensors)
+
+    assert reader.matches_tensors(expected, [tensor.clone() for tensor in tensors])
+    assert not reader.matches_tensors(expected, [tensors[0].roll(4096), *tensors[1:]])
+    for index in {0, size // 2, size - 1}:
+        tensors[2][index] ^= 1
+        assert not reader.matches_tensors(expected, tensors)
+        tensors[2][index] ^= 1
 
 
 TREE_EDITS = {

@@ -43,7 +43,4 @@ NO_EXAMPLES = ExampleTally()
 
 
 def add_counts(first: Counts, second: Counts) -> Counts:
-    totals = dict(first)
-    for key, count in second.items():
-        totals[key] = totals.get(key, 0) + count
-    return totals
+    return first | {key: first.get(key, 0) + count for key, count in second.items()}

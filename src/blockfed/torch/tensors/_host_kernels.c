@@ -13,6 +13,7 @@
 #define MULTIVERSIONED
 #endif
 
+enum { BLOCK_BYTES = 4096, PREFETCH_BYTES = 8192 };
 enum { PREFETCH_RANGE_COUNT = 12, LANE_COUNT = 32, BFLOAT16_NAN = 0x7FC0 };
 
 typedef struct {
@@ -47,6 +48,30 @@ static PyObject *read_ranges(PyObject *module, PyObject *arguments) {
     PyObject *content = PyByteArray_FromStringAndSize(NULL, size);
     if (content) visit_ranges(ranges, count, PyByteArray_AsString(content), 1);
     return content;
+}
+
+/* Chains the XXH3 of each block. The hardware alone does not prefetch across pages. */
+static PyObject *hash_ranges(PyObject *module, PyObject *arguments) {
+    PyObject *table;
+    unsigned long long function_address;
+    if (!PyArg_ParseTuple(arguments, "SK", &table, &function_address)) return NULL;
+    uint64_t (*const hash_block)(const void *, size_t) = (void *)function_address;
+    const Range *ranges = (const Range *)PyBytes_AsString(table);
+    Py_ssize_t count = PyBytes_Size(table) / (Py_ssize_t)sizeof(Range);
+    uint64_t hash = 0;
+    Py_BEGIN_ALLOW_THREADS
+    while (count--) { /* the optimizer's last writes are still in the nearest cache */
+        const Range range = ranges[count];
+        for (int64_t start = 0, prefetched = 0; start < range.size; start += BLOCK_BYTES) {
+            for (; prefetched < range.size && prefetched < start + PREFETCH_BYTES; prefetched += 64)
+                __builtin_prefetch(range.address + prefetched, 0, 2);
+            const int64_t size = range.size - start < BLOCK_BYTES ? range.size - start : BLOCK_BYTES;
+            const uint64_t pair[] = {hash, hash_block(range.address + start, (size_t)size)};
+            hash = hash_block(pair, sizeof pair);
+        }
+    }
+    Py_END_ALLOW_THREADS
+    return PyLong_FromUnsignedLongLong(hash);
 }
 
 /* Returns the bits of the nearest bfloat16, with one value for both zeros and one for each NaN. */
@@ -118,6 +143,7 @@ static PyObject *match_members(PyObject *module, PyObject *arguments) {
 
 static PyMethodDef methods[] = {
     {"read_ranges", read_ranges, METH_VARARGS, NULL},
+    {"hash_ranges", hash_ranges, METH_VARARGS, NULL},
     {"hash_rows", hash_rows, METH_VARARGS, NULL},
     {"match_members", match_members, METH_VARARGS, NULL},
     {NULL},

@@ -1,6 +1,9 @@
 def read_ranges(table: bytes, previous: bytearray, /) -> bytearray:
     """`table` has 64-bit pairs of an address and a size. Returns `previous` if it is equal."""
 
+def hash_ranges(table: bytes, xxh3_address: int, /) -> int:
+    """`table` is as above, and `xxh3_address` is that of `XXH3_64bits`."""
+
 def hash_rows(
     values_address: int,
     row_count: int,

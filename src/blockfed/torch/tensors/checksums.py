@@ -1,13 +1,17 @@
 """Checksums of many tensors, cheap enough for every step. See journal/boundary-checksums.md."""
 
 import ctypes
+from array import array
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 from typing import NamedTuple
 
 import torch
 import xxhash
 from torch import Tensor
+
+from blockfed.torch.tensors import native
 
 GROUP_COUNT = 16  # each takes two operations, and a temporary of this fraction of the tensors
 COLUMN_COUNT = 1021  # a prime, so that a permutation of rows moves words to other columns
@@ -24,8 +28,6 @@ class ChecksumReader:
     def __init__(self) -> None:
         self._layout: object = None  # of the tensors that `_groups` are views of
         self._groups: list[list[Tensor]] = []
-        self._host_layout: object = None  # the addresses and sizes of `_host_buffers`
-        self._host_buffers: list[memoryview] = []
 
     def compute_checksums(self, tensors: Iterable[Tensor]) -> Checksums:
         tensors = list(tensors)
@@ -47,21 +49,10 @@ class ChecksumReader:
         groups: dict[object, list[Tensor]] = defaultdict(list)
         for tensor, device in () if host_tensors else zip(tensors, devices, strict=True):
             (groups[device, tensor.dtype] if device else host_tensors).append(tensor)
-        values: list[int | Tensor] = [*self._hash_host_tensors(host_tensors)]
+        values: list[int | Tensor] = [*_hash_host_tensors(host_tensors)]
         if groups:
             values += map(_sum_words, self._get_groups(list(groups.values())))
         return Checksums(values, devices)
-
-    def _hash_host_tensors(self, tensors: list[Tensor]) -> list[int]:
-        """`Tensor.numpy` is slower, and forbids any later resize of the storage."""
-        if not all(map(Tensor.is_contiguous, tensors)):
-            tensors = [x if x.is_contiguous() else _flatten_tensor(x) for x in tensors]
-        layout = list(map(Tensor.data_ptr, tensors)), [tensor.nbytes for tensor in tensors]
-        if layout != self._host_layout:
-            arrays = ((ctypes.c_char * n).from_address(x) for x, n in zip(*layout, strict=True))
-            self._host_layout, self._host_buffers = layout, [memoryview(x) for x in arrays]
-        # The optimizer's last writes are still in the cache.
-        return list(map(xxhash.xxh3_64_intdigest, reversed(self._host_buffers)))
 
     def _get_groups(self, tensor_groups: list[list[Tensor]]) -> list[list[Tensor]]:
         if _describe_layout(tensor_groups) != self._layout:
@@ -99,6 +90,15 @@ def _list_devices(tensors: list[Tensor]) -> list[torch.device | None]:
 
 def _describe_layout(groups: list[list[Tensor]]) -> object:
     return [(x.data_ptr(), x.numel(), x.dtype) for group in groups for x in group]
+
+
+def _hash_host_tensors(tensors: list[Tensor]) -> list[int]:
+    """`Tensor.numpy` is slower, and forbids any later resize of the storage."""
+    tensors = [x if x.is_contiguous() else _flatten_tensor(x) for x in tensors]
+    ranges = [(tensor.data_ptr(), tensor.nbytes) for tensor in tensors]
+    if native.IS_NATIVE:
+        return [native.kernels.hash_ranges(bytes(array("Q", chain(*ranges))), native.XXH3_ADDRESS)]
+    return [xxhash.xxh3_64_intdigest((ctypes.c_char * n).from_address(x)) for x, n in ranges]
 
 
 def _flatten_tensor(tensor: Tensor) -> Tensor:

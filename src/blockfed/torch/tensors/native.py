@@ -1,14 +1,22 @@
 """The optional C kernels for host tensors. See journal/step-rate.md."""
 
+import ctypes
+
 import torch
 from torch import Tensor, nn
 
 try:
+    from xxhash import _xxhash  # type: ignore[attr-defined]
+
     from blockfed.torch.tensors import _host_kernels
-except ImportError:  # installed without a C compiler
+
+    _library = ctypes.CDLL(_xxhash.__file__)
+    _function = getattr(_library, "XXH3_64bits_dispatch", _library.XXH3_64bits)
+except (ImportError, AttributeError, OSError):  # no C compiler, or xxhash hides its C interface
     IS_NATIVE = False
 else:
     IS_NATIVE, kernels = True, _host_kernels
+    XXH3_ADDRESS = ctypes.cast(_function, ctypes.c_void_p).value or 0
 
 PLAIN_TYPES = (nn.Parameter, Tensor)
 
