@@ -7,6 +7,7 @@ import typer
 from pydantic_core import to_json
 
 from blockfed.cli.options import (
+    COMMIT_TIMEOUT_SECONDS,
     DEFAULT_DIRECTORY,
     DEFAULT_TIMEOUT_SECONDS,
     OUTPUT_FILE_OPTION,
@@ -14,10 +15,12 @@ from blockfed.cli.options import (
     JsonOption,
     TimeoutOption,
 )
-from blockfed.cli.output import print_json, print_table
+from blockfed.cli.output import print_json, print_result, print_table, show_transfer
 from blockfed.cli.versions import VersionArgument, resolve_version
 from blockfed.operator.operator import Operator
+from blockfed.operator.release import write_release
 from blockfed.storage.files import write_file_durably
+from blockfed.transport.tls import CA_FILE_NAME
 
 NameArgument = Annotated[str, typer.Argument(help="Such as clinical-1.0.")]
 
@@ -78,6 +81,27 @@ def export_model_card(
         print(f"Wrote the model card of version {card.number} to {output}.")
     else:
         print(text, end="")
+
+
+def release_version(
+    version: Annotated[str, typer.Argument(metavar="NAME", help="A version's name or number.")],
+    output: Annotated[Path, typer.Option("--output", "-o", help="A new or empty directory.")],
+    site_names: Annotated[bool, typer.Option(help="Name the sites in the card.")] = False,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    timeout: TimeoutOption = COMMIT_TIMEOUT_SECONDS,
+    as_json: JsonOption = False,
+) -> None:
+    """Write a version's weights, card, lineage, code digests and privacy settings, signed."""
+    with Operator(directory) as operator, show_transfer("Exporting") as on_progress:
+        number = resolve_version(operator, version, timeout)
+        release = write_release(operator, output, number, site_names, timeout, on_progress)
+        authority_path = operator.directory / CA_FILE_NAME
+    text = (
+        f"Wrote the release of version {release.identity.version_number} to {output}. Its "
+        f"manifest has the SHA-256 digest {release.manifest_digest}.\nCheck it with "
+        f"`blockfed verify {output} --authority {authority_path}`."
+    )
+    print_result(release.describe_fields() | {"path": output}, text, as_json)
 
 
 def show_influence(

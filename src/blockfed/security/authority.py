@@ -1,5 +1,6 @@
 """The certificate authority that issues every credential of a federation."""
 
+import hashlib
 import hmac
 import ipaddress
 import re
@@ -83,6 +84,23 @@ def is_issued_by(certificate: x509.Certificate, authority: x509.Certificate) -> 
     return True
 
 
+def get_key_name(certificate: x509.Certificate) -> str:
+    """Return a URI with the SHA-256 digest of the certificate's public key."""
+    content = certificate.public_key().public_bytes(
+        serialization.Encoding.DER, serialization.PublicFormat.SubjectPublicKeyInfo
+    )
+    return f"urn:blockfed:key:{hashlib.sha256(content).hexdigest()}"
+
+
+def list_previous_keys(certificate: x509.Certificate) -> list[str]:
+    """Return the names of the keys that rotations replaced before that of `certificate`."""
+    try:
+        names = certificate.extensions.get_extension_for_class(x509.IssuerAlternativeName)
+    except x509.ExtensionNotFound:
+        return []
+    return names.value.get_values_for_type(x509.UniformResourceIdentifier)
+
+
 class CertificateAuthority:
     """Signs as the first certificate of the `ca.pem` in `directory`.
 
@@ -131,8 +149,12 @@ class CertificateAuthority:
             builder = _start_certificate(
                 subject, key.public_key(), AUTHORITY_VALIDITY, is_authority=True
             )
+            # The old keys' names let the new certificate verify the releases that they signed.
+            key_names = [*list_previous_keys(self._certificate), get_key_name(self._certificate)]
+            names = x509.IssuerAlternativeName(map(x509.UniformResourceIdentifier, key_names))
             certificates = (
-                self._finish_certificate(builder, signer) for signer in (key, self._key)
+                self._finish_certificate(builder.add_extension(names, critical=False), key),
+                self._finish_certificate(builder, self._key),
             )
             chain_pem = encode_certificates([*certificates, *self._links])
             write_file_durably(path, encode_private_key(key) + chain_pem)
@@ -190,6 +212,14 @@ class CertificateAuthority:
         is_server = peer.role in (Role.REPLICA, Role.WORKER, Role.MASK)
         server_names = [x509.DNSName(get_wildcard_name(peer.name))] if is_server else []
         return self._sign_certificate(build_subject(peer), public_key, server_names, validity)
+
+    def encode_chain(self) -> bytes:
+        """Return the signing certificate and its links, as PEM."""
+        return encode_certificates([self._certificate, *self._links])
+
+    def sign_content(self, content: bytes) -> bytes:
+        """Return a DER signature, by ECDSA with SHA-256."""
+        return self._key.sign(content, ec.ECDSA(hashes.SHA256()))
 
     def sign_replacement(self, peer: Peer, public_key: CertificatePublicKeyTypes) -> bytes:
         """Return a certificate that expires no earlier than `peer`'s, even if the clock is late."""
