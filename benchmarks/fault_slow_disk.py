@@ -7,34 +7,17 @@ It needs `strace`, and the permission to trace the processes that it starts.
 
 import argparse
 import json
-import subprocess
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
 
 import psutil
 
 from benchmarks.long_history import get_status, start_cluster
 from blockfed import Client
-from blockfed.testing.cluster import LocalCluster, LocalNode
+from blockfed.testing.cluster import LocalCluster
+from blockfed.testing.faults.degradations import delay_syncs
 
 FAULT_SECONDS = 40
 TIMEOUT_SECONDS = 90
-
-
-@contextmanager
-def delay_syncs(node: LocalNode, seconds: float) -> Iterator[None]:
-    process = psutil.Process(node.pid)
-    command = ["strace", "-fqq", "-o/dev/null", "-etrace=fsync,fdatasync"]
-    command += [f"-einject=fsync,fdatasync:delay_enter={round(seconds * 1e6)}"]
-    command += [f"-p{traced.pid}" for traced in (process, *process.children())]
-    with subprocess.Popen(command) as tracer:
-        try:
-            yield
-            if tracer.poll() is not None:
-                raise subprocess.CalledProcessError(tracer.returncode, command)
-        finally:
-            tracer.kill()
 
 
 def measure_round(cluster: LocalCluster, client: Client) -> float:
@@ -57,7 +40,8 @@ def main() -> None:
         with start_cluster() as cluster, Client(cluster.enroll_site("site")) as client:
             leader, seconds = cluster.get_leader(), list[float]()
             node = next(n for n in cluster.replicas if (n is leader) == (role == "leader"))
-            with delay_syncs(node, delay):
+            process = psutil.Process(node.pid)
+            with delay_syncs([p.pid for p in (process, *process.children())], delay):
                 while sum(seconds) + len(seconds) < FAULT_SECONDS:
                     time.sleep(1)
                     seconds.append(measure_round(cluster, client))

@@ -16,13 +16,14 @@ import statistics
 import subprocess
 import sys
 import tempfile
-import threading
 import time
 from collections import defaultdict
+from functools import partial
 from pathlib import Path
 
 from benchmarks.faulty_rounds.wan import REGION_NAMES, Host, Wan
 from benchmarks.testbed.network import run_command
+from blockfed.testing.faults.degradations import delay_syncs, repeat_outage
 
 WORKER_REGION_INDEXES = (0, 0, 0, 0, 1, 1, 2, 2)
 FAULT_DELAY_SECONDS = 4
@@ -47,7 +48,6 @@ class Experiment:
     def __init__(self, python, has_regions, directory):
         self._blockfed = python, "-P", "-m", "blockfed"
         self._has_regions, self._directory = has_regions, directory
-        self._has_ended = threading.Event()
         indexes_by_role = {
             "replica": range(3),
             "worker": WORKER_REGION_INDEXES,
@@ -63,15 +63,13 @@ class Experiment:
     def measure_rounds(self, case):
         """Return the reports of both rounds, and the log of the replicas."""
         with self._wan:
-            try:
-                self._wan.start()
-                self._start_sites(self._start_servers())
-                reports = [self._read_report(1)]
-                time.sleep(self._wait_for_event("start-2") + FAULT_DELAY_SECONDS - time.monotonic())
-                getattr(self, CASES[case][0])(*CASES[case][1:])
-                return [*reports, self._read_report(2)], self._read_log()
-            finally:
-                self._has_ended.set()
+            self._wan.start()
+            self._start_sites(self._start_servers())
+            reports = [self._read_report(1)]
+            fault_at = self._wait_for_event("start-2") + FAULT_DELAY_SECONDS
+            time.sleep(max(fault_at - time.monotonic(), 0))
+            getattr(self, CASES[case][0])(*CASES[case][1:])
+            return [*reports, self._read_report(2)], self._read_log()
 
     def slow_link(self, name, divisor):
         self._wan.limit_rates(self._hosts[name], divisor)
@@ -93,10 +91,8 @@ class Experiment:
             self._wan.signal_host(self._hosts[name], signal.SIGSTOP)
 
     def delay_syncs(self, name, seconds):
-        pids = self._wan.signal_host(host := self._hosts[name], signal.SIGCONT)
-        command = ["strace", "-fqq", "-o/dev/null", "-etrace=fsync,fdatasync"]
-        command.append(f"-einject=fsync,fdatasync:delay_enter={round(seconds * 1e6)}")
-        self._wan.start_process(host, *command, *(f"-p{pid}" for pid in pids))
+        pids = self._wan.signal_host(self._hosts[name], signal.SIGCONT)
+        self._wan.enter_context(delay_syncs(pids, seconds))
 
     def cut_regions(self, *regions):
         self._wan.cut_links(*map(self._list_servers, regions))
@@ -106,14 +102,8 @@ class Experiment:
             self._wan.isolate_host(host)
 
     def _alternate(self, set_fault, fault_seconds, healthy_seconds):
-        def repeat_fault():
-            while not self._has_ended.wait(healthy_seconds):
-                set_fault(True)
-                time.sleep(fault_seconds)
-                set_fault(False)
-
-        (thread := threading.Thread(target=repeat_fault)).start()
-        self._wan.callback(thread.join)
+        start, end = partial(set_fault, True), partial(set_fault, False)
+        self._wan.enter_context(repeat_outage(start, end, fault_seconds, healthy_seconds))
 
     def _list_servers(self, region=None):
         servers = [host for host in self._hosts.values() if host.role != "sites"]

@@ -32,3 +32,13 @@ def test_faults_under_load_on_five_replicas_break_no_promise(tmp_path):
     assert violations == []
     counts = Counter(event.kind for event in read_events(tmp_path / "record"))
     assert (counts["fault"], counts["isolation"], counts["rollback"]) == (4, 1, 1)
+
+
+def test_slow_and_lossy_workers_break_no_promise(tmp_path):
+    plan = Plan(probe=Probe(site_count=5, chunk_bytes=16384))
+    schedule = [("slow_worker_link", "sustained"), ("lossy_worker", "sustained")]
+
+    violations = run_faults(tmp_path, plan, schedule)
+
+    remove_data_directories(tmp_path)
+    assert violations == []

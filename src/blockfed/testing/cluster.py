@@ -235,6 +235,10 @@ class LocalCluster:
         names = {node.name for node in nodes}
         self._block_links(names, {node.name for node in others or self.nodes} - names, one_way)
 
+    def limit_links(self, nodes: Collection[LocalNode], bytes_per_second: float) -> None:
+        """Limit what each of `nodes` receives from callers in its region, and end other limits."""
+        self._get_relay().set_ingress_rates({node.name: bytes_per_second for node in nodes})
+
     def partition_from_sites(self, nodes: Collection[LocalNode]) -> None:
         """Make `nodes` unreachable for sites and operators, but not for the other servers."""
         self._block_links(

@@ -4,7 +4,7 @@ import json
 import subprocess
 import sys
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from blockfed.errors import BlockfedError
 from blockfed.model.record import Name, PositiveNumber, Record
@@ -65,6 +65,10 @@ class Relay:
     def set_blocked_links(self, links: Iterable[tuple[str, str]]) -> None:
         """Withhold what each (sender, receiver) in `links` sends, and release everything else."""
         self._change_setting("set_blocked_links", list(links))
+
+    def set_ingress_rates(self, rates: Mapping[str, float]) -> None:
+        """Limit the bytes per second that each node gets from callers in its region."""
+        self._change_setting("set_ingress_rates", dict(rates))
 
     def close(self) -> None:
         for process in self._processes:

@@ -27,6 +27,7 @@ import psutil
 HOST = "127.0.0.1"
 SITES = "*sites"  # every process that belongs to no node
 READ_BYTES = 1 << 20
+SLOW_READ_BYTES = 8 << 10
 LINK_READ_BYTES = 1 << 18  # 2 ms at 1 Gbit/s, for which a message may wait behind each transfer
 LINK_QUEUE_SECONDS = 0.005  # keeps a link busy while a sender's thread waits for a core
 POLL_INTERVAL_SECONDS = 0.02
@@ -98,6 +99,8 @@ class Firewall:
         # With threads, the connections of 4,000 sites would exhaust a machine's process IDs.
         self.link_loop = asyncio.new_event_loop()
         start_thread(self.link_loop.run_forever)
+        self._ingress_rates: dict[str, float] = {}  # by node, in bytes per second
+        self._ingress_idle_at: dict[str, float] = {}
         self._blocked_links: set[tuple[str, ...]] = set()
         self._changed = threading.Condition()
         self._owners: dict[str, str] = {}
@@ -111,6 +114,24 @@ class Firewall:
         with self._changed:
             self._blocked_links = {tuple(link) for link in links}
             self._changed.notify_all()
+
+    def set_ingress_rates(self, rates: dict[str, float]) -> None:
+        with self._changed:
+            self._ingress_rates, self._ingress_idle_at = rates, {}
+            self._changed.notify_all()
+
+    def select_read_size(self, node: str) -> int:
+        """A slow link's connections take turns in small pieces."""
+        return SLOW_READ_BYTES if node in self._ingress_rates else READ_BYTES
+
+    def wait_for_ingress(self, node: str, size: int) -> None:
+        """Return once `size` bytes have passed the link that the callers of `node` share."""
+        if rate := (rates := self._ingress_rates).get(node):
+            with self._changed:
+                now = time.monotonic()
+                idle_at = max(self._ingress_idle_at.get(node, now), now) + size / rate
+                self._ingress_idle_at[node] = idle_at
+                self._changed.wait_for(lambda: self._ingress_rates is not rates, idle_at - now)
 
     def is_refusing(self, node: str) -> bool:
         """Return whether `node` has exited and no partition hides that."""
@@ -260,7 +281,9 @@ class Route:
         self, source: socket.socket, sink: socket.socket, connection: Connection, is_reply: bool
     ) -> None:
         with contextlib.suppress(OSError):
-            while content := source.recv(READ_BYTES):
+            while content := source.recv(self._firewall.select_read_size(self._node)):
+                if not is_reply:
+                    self._firewall.wait_for_ingress(self._node, len(content))
                 self._firewall.wait_until_open(connection, is_reply)
                 sink.sendall(content)
         self._firewall.wait_until_open(connection, is_reply)
@@ -283,6 +306,8 @@ def main() -> None:
                 firewall.regions[node] = region
             case ["set_pid", node, pid]:
                 firewall.pids[node] = pid
+            case ["set_ingress_rates", rates]:
+                firewall.set_ingress_rates(rates)
             case ["set_blocked_links", links]:
                 firewall.set_blocked_links(links)
         print(sum(link.byte_count for link in firewall.links.values()), flush=True)

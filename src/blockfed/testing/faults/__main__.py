@@ -13,6 +13,7 @@ from blockfed.model.config import DownloadPrecision, EncodingConfig
 from blockfed.operator.operator import Operator
 from blockfed.testing.faults.catalog import (
     COMBINED_FAULT_TYPES,
+    DEGRADED_FAULT_TYPES,
     EXTENDED_FAULT_TYPES,
     FAULT_TYPES,
     MASKED_FAULT_TYPES,
@@ -29,6 +30,7 @@ from blockfed.testing.record import read_events
 FAULT_NAMES = [
     *FAULT_TYPES,
     *EXTENDED_FAULT_TYPES,
+    *DEGRADED_FAULT_TYPES,
     *COMBINED_FAULT_TYPES,
     *MASKED_FAULT_TYPES,
     *REGION_FAULT_TYPES,
@@ -64,6 +66,9 @@ def run_locally(
     combined: Annotated[
         bool, typer.Option(help="Add overlapping updates, extensions and machines of two workers.")
     ] = False,
+    degraded: Annotated[
+        bool, typer.Option(help="Add slow links, lossy workers and slow disks. It needs strace.")
+    ] = False,
     secure_aggregation: Annotated[
         bool, typer.Option(help="Mask the updates of 14 rare sites, and add faults of mask nodes.")
     ] = False,
@@ -77,6 +82,7 @@ def run_locally(
 ) -> None:
     """Start a local cluster in a new DIRECTORY, inject faults under load, and check the record."""
     further_names = list(MASKED_FAULT_TYPES) if secure_aggregation else []
+    further_names += DEGRADED_FAULT_TYPES if degraded else ()
     further_names += COMBINED_FAULT_TYPES if combined else ()
     further_names += REGION_FAULT_TYPES if regions else ()
     if secure_aggregation and (int8 or mixed):

@@ -6,7 +6,7 @@ from contextlib import AbstractContextManager
 from functools import partial
 from typing import NamedTuple
 
-from blockfed.testing.faults import injectors, operations, targets
+from blockfed.testing.faults import degradations, injectors, operations, targets
 from blockfed.testing.faults.experiment import Experiment
 from blockfed.testing.faults.targets import Nodes
 
@@ -88,6 +88,14 @@ EXTENDED_FAULT_TYPES = {
     "expose_old_disk": FaultType(
         operations.expose_old_disk, targets.select_replicas, is_tolerated=False
     ),
+}
+# The further faults of a degraded run.
+DEGRADED_FAULT_TYPES = {
+    "slow_worker_link": FaultType(degradations.slow_links, targets.select_worker),
+    "lossy_worker": FaultType(degradations.lose_packets, targets.select_worker),
+    "slow_worker_disk": FaultType(degradations.slow_disks, targets.select_worker),
+    "slow_leader_disk": FaultType(degradations.slow_disks, targets.select_leader),
+    "slow_minority_disks": FaultType(degradations.slow_disks, targets.select_minority),
 }
 # The further faults of a combined run.
 COMBINED_FAULT_TYPES = {

@@ -4,7 +4,6 @@ import contextlib
 import resource
 import shutil
 import signal
-import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -14,6 +13,7 @@ import psutil
 from blockfed.model.record import compute_digest
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.chunk_files import corrupt_chains
+from blockfed.testing.faults.degradations import repeat_outage
 from blockfed.testing.faults.experiment import RECOVERY_TIMEOUT_SECONDS, Experiment, wait_until
 from blockfed.testing.faults.targets import Nodes
 from blockfed.testing.history.events import OPERATOR, Disconnect, Isolation, Rollback
@@ -32,23 +32,18 @@ def pause_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
 @contextmanager
 def slow_nodes(experiment: Experiment, nodes: Nodes) -> Iterator[None]:
     """Let `nodes` run for a tenth of the time, in pauses that are shorter than any timeout."""
-    stop_requested, pause_seconds = threading.Event(), experiment.random.uniform(0.2, 1)
+    seconds = experiment.random.uniform(0.2, 1)
 
-    def throttle_nodes() -> None:
-        while not stop_requested.wait(pause_seconds / 9):
-            for node in nodes:
-                node.pause()
-            time.sleep(pause_seconds)
-            for node in nodes:
-                node.resume()
+    def pause_all() -> None:
+        for node in nodes:
+            node.pause()
 
-    thread = threading.Thread(target=throttle_nodes)
-    thread.start()
-    try:
+    def resume_all() -> None:
+        for node in nodes:
+            node.resume()
+
+    with repeat_outage(pause_all, resume_all, seconds, seconds / 9):
         yield
-    finally:
-        stop_requested.set()
-        thread.join()
 
 
 @contextmanager

@@ -25,6 +25,7 @@ from blockfed.testing.cluster import LocalCluster
 from blockfed.testing.faults import disks
 from blockfed.testing.faults.catalog import (
     COMBINED_FAULT_TYPES,
+    DEGRADED_FAULT_TYPES,
     EXTENDED_FAULT_TYPES,
     FAULT_TYPES,
     MASKED_FAULT_TYPES,
@@ -61,6 +62,7 @@ UNENROLLED_SITE = "unenrolled"
 ALL_FAULT_TYPES = (
     FAULT_TYPES
     | EXTENDED_FAULT_TYPES
+    | DEGRADED_FAULT_TYPES
     | COMBINED_FAULT_TYPES
     | MASKED_FAULT_TYPES
     | REGION_FAULT_TYPES
