@@ -44,6 +44,19 @@ def intercept_calls(monkeypatch, intercept):
     monkeypatch.setattr(HomeClient, "_call_worker", intercept_home_call)
 
 
+def record_home_replies(monkeypatch):
+    """Return the growing list of the paths that this process's home workers have answered."""
+    paths, call_worker = [], HomeClient._call_worker
+
+    async def record_reply(client, address, route, endpoint, *arguments):
+        reply = await call_worker(client, address, route, endpoint, *arguments)
+        paths.append(endpoint.path)
+        return reply
+
+    monkeypatch.setattr(HomeClient, "_call_worker", record_reply)
+    return paths
+
+
 def build_command(*arguments):
     return [sys.executable, "-m", "blockfed", *map(str, arguments)]
 

@@ -32,7 +32,7 @@ from blockfed.transport.tls import Credentials
 from tests.operations.haproxy import run_haproxy
 from tests.operations.harness import run_command, start_cluster, submit_delta
 from tests.operations.proxy import Proxy
-from tests.support import wait_until
+from tests.support import record_home_replies, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -116,6 +116,7 @@ def test_site_joins_and_trains_through_a_proxy_that_allows_one_port_and_closes_i
         findings = json.loads(run_command(cluster, "site", "check", "remote", "--json", **options))
         proxy.idle_seconds = 0.5  # only now, because the check reports a closed tunnel as a failure
         use_proxy(monkeypatch, proxy)
+        home_paths = record_home_replies(monkeypatch)
         with Client(cluster.directory / "remote") as client:
             initial_values = client.fetch_version().tensors["trunk"].copy()
             for _ in range(2):
@@ -127,6 +128,7 @@ def test_site_joins_and_trains_through_a_proxy_that_allows_one_port_and_closes_i
             )
 
     assert set(proxy.targets) == {f"127.0.0.1:{gateway_port}"}
+    assert "/v1/update" in home_paths
     results = {finding["subject"]: finding["result"] for finding in findings}
     assert results["workers"] == "2 of 2 are reachable"
     assert results["link"].startswith("fast enough")

@@ -14,7 +14,7 @@ from blockfed.testing.ports import PortReservations
 from tests.cluster.federation import TIMEOUT
 from tests.operations.haproxy import run_haproxy
 from tests.studies.harness import TwoStudies, assert_commits_mean, close_clients, submit_updates
-from tests.support import run_blockfed, wait_until
+from tests.support import record_home_replies, run_blockfed, wait_until
 
 TRAINING_SCRIPT = """
 import os
@@ -44,7 +44,7 @@ def test_sites_connect_only_to_the_default_studys_ports(studies, monkeypatch):
     assert ports <= {node.address.port for node in studies.cluster.nodes}
 
 
-def test_gateway_needs_no_route_for_a_further_study(studies):
+def test_gateway_needs_no_route_for_a_further_study(studies, monkeypatch):
     ports, directories = PortReservations(), [studies.add_site() for _ in range(3)]
     port, federation_directory = ports.reserve_port(), studies.cluster.federation_directory
     studies.run_command("gateway", f"127.0.0.1:{port}")
@@ -52,9 +52,12 @@ def test_gateway_needs_no_route_for_a_further_study(studies):
         write_record(path, read_record(path, Connection).replace(gateway=("127.0.0.1", port)))
 
     with closing(ports), run_haproxy(federation_directory / "haproxy.cfg", port):
+        home_paths = record_home_replies(monkeypatch)
         clients = studies.open_clients(directories, "lung")
         assert_commits_mean(studies.lung, clients[0], submit_updates(clients, 3))
         close_clients(clients)
+
+    assert "/v1/update" in home_paths
 
 
 def test_site_leaves_a_study_by_its_policy(studies):

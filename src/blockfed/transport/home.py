@@ -25,7 +25,14 @@ from blockfed.protocol.home.messages import (
 from blockfed.protocol.regions import RegionChoice
 from blockfed.protocol.rounds import RoundRequest
 from blockfed.protocol.rpc import Address, Call, Network, Reply, Request
-from blockfed.protocol.sites import HomeRoute, Routing, RoutingReply, SubmitRequest, VersionRequest
+from blockfed.protocol.sites import (
+    MAX_POLL_SECONDS,
+    HomeRoute,
+    Routing,
+    RoutingReply,
+    SubmitRequest,
+    VersionRequest,
+)
 from blockfed.transport.http.client import OutgoingRelayRequest
 from blockfed.transport.http.framing import decode_message
 
@@ -133,7 +140,7 @@ class HomeClient:
             raise RequestError(ErrorCode.TOO_LARGE, "the message is too large for a home worker")
         wait_seconds = route.wait_seconds
         if isinstance(request, RoundRequest) and request.after is not None:  # it runs all the time
-            wait_seconds = request.poll_seconds
+            wait_seconds = min(request.poll_seconds + wait_seconds, MAX_POLL_SECONDS)
         home_request = _OutgoingHomeRequest(
             path=endpoint.path,
             message_json=message_json,
@@ -157,6 +164,7 @@ class HomeClient:
                 continue
             if reply.message_json:
                 return _decode_reply(endpoint, key, home_request, reply)
+            retry_deadline = math.inf
         raise RequestError(ErrorCode.UNAVAILABLE, f"the leader has not replied in {timeout:g} s")
 
     def _suspend_worker(self, address: Address, *, is_silent: bool) -> None:

@@ -17,7 +17,7 @@ from blockfed.transport.file_limit import FileLimit
 from blockfed.transport.http.admission_queue import AdmissionQueue
 
 SWEEP_INTERVAL_SECONDS = 1.0
-LONG_REQUEST_SECONDS = 3.0  # below the duration of every long poll
+LONG_REQUEST_SECONDS = 0.9  # below the duration of every long poll, also at a home worker
 SITE_RETRY_SECONDS = 2.0  # in which refused sites connect again
 
 
