@@ -39,10 +39,35 @@ studies' processes as children. The options below were compared by reasoning, ex
 study's keys itself. The checker knows no revocation, so the revocation cases omit P7, and the masked one also P4.
 A wrong guess: a sealed round keeps a revoked site's update in its ledger, and holds its blocks.
 
+## Fault runs
+
+`python -m blockfed.testing.faults run DIRECTORY --two-studies`, once each, on 3 cores of a loaded machine. The same site directories train both studies, with the checker's probe model.
+
+| Options | Faults, with nested ones | Submissions in each study | Violations | Slowest recovery of both |
+|---|---|---|---|---|
+| `--seed 1 --round-seconds 2` | 53, of all 40 basic types | 1,402 and 1,394 | 0 and 0 | 16 s |
+| `--seed 2 --round-seconds 3 --regions`, only the 8 types for regions | 11 | 312 and 331 | 0 and 0 | 21 s |
+
+The faults select the default study's leader, so they hit the further study's only by chance. The rollback, full disks and corrupt chunks affect the default study alone.
+
+## Eight studies at once
+
+The target is a small study's turnaround within 1.25 times its own, beside a large one. **It was missed** in the only run, `python -m benchmarks.concurrent_studies`, in which all servers and
+sites shared 3 cores of a loaded machine. A study of 1 MiB ran beside one of 32 MiB without pauses, and six more of 1 MiB. Each figure is from 15 rounds, in the order of the run.
+
+| | Median, in seconds | Maximum |
+|---|---|---|
+| Alone | 0.30, 0.28, 0.32 | 0.70, 0.91, 0.39 |
+| Beside the others | 0.68, 0.46, 0.46 | 0.99, 1.51, 0.90 |
+
+That is 1.5 to 2.3 times. The studies share no lock apart from etcd's writes, so the likely cause is the shared cores; that was not measured, and nothing gives a small study priority.
+A creation took 4 to 8 s. An idle further study, with three replicas and two workers, used 0.1 cores and 400 MB in all.
+
 ## Open points
 
 - An invitation cannot be withdrawn from one study alone.
 - A further study's replica does not ask the etcd supervisor to confirm its member's history, so only witnesses expose an old disk.
 - A restore leaves the old keys and directories. The default study's snapshot reads every study's keys under its lock.
 - A new connection to a study waits for one turn of the default study's process, and fails while that process is down.
+- A restore of the default study forgets the offsets of later studies. A site's job that makes no call during the whole outage keeps its offset, which another study may then get.
 - No budget limits a study's versions on a replica's disk, so a full disk affects all studies.

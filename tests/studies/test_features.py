@@ -81,7 +81,9 @@ def test_site_commands_take_a_study(studies, tmp_path):
     report = "report", directory, model, "--metric=auc=0.75", "--count=auc=50"
     run_blockfed(*report, "--study=lung", check=True)
 
-    assert "ok    study" in run_blockfed("site", "check", directory, "--study=lung").stdout
+    assert (
+        "ok    study" in run_blockfed("site", "check", directory, "--study=lung", check=True).stdout
+    )
     assert "study lung" in run_blockfed("site", "log", directory, check=True).stdout
     assert "not invited" in run_blockfed("fetch", directory, "-o", model).stderr
     rows = json.loads(studies.run_command("study", "compare", "auc", "--json"))

@@ -211,7 +211,7 @@ class Diagnosis:
             problem = f"no leader answers: {leader.describe_errors()}"
             raise CheckError(problem, "Fix any failure above; else tell the operator.") from None
         if self._paths.further_study_name:
-            replicas = await self._check_nodes("study", await locate_replicas(leader)) or replicas
+            await self._check_nodes("study", await locate_replicas(leader))
         if not requirements.workers:
             self._add_finding("workers", "none is running", "Tell the operator.")
         await self._check_nodes("workers", requirements.workers)
