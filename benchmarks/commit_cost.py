@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--replicas", type=int, default=1)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--recent-versions", type=int, default=1)
+    parser.add_argument("--chunk-bytes", type=int, default=2 << 20)
     parser.add_argument(
         "--early-votes", action="store_true", help="otherwise an idle second site prevents them"
     )
@@ -60,6 +61,7 @@ def write_inputs(arguments: argparse.Namespace, directory: Path) -> tuple[Path, 
     paths[0].write_text(
         'name = "commit"\n[rounds]\nduration_seconds = 86400\nmin_contributors = 1\n'
         "close_when_complete = false\n[cluster]\nbatch_size = 1\n"
+        f"chunk_bytes = {arguments.chunk_bytes}\n"
         f'[encodings]\nupload = "{arguments.encoding}"\ndownload = "{arguments.encoding}"\n'
         f"[retention]\nrecent_versions = {arguments.recent_versions}\n"
         "daily_versions = 0\ninitial_version = false\n"
