@@ -44,7 +44,9 @@ class VersionRecord(Record):
             hyperparameters=hyperparameters or {},
             finish_reason=finish_reason,
         )
-        return cls(manifest_json=manifest.model_dump_json(), ledger_json=ledger_json)
+        record = cls(manifest_json=manifest.model_dump_json(), ledger_json=ledger_json)
+        vars(record)["manifest"] = manifest  # a commit would otherwise wait for its decoding
+        return record
 
     @cached_property
     def header(self) -> ManifestHeader:

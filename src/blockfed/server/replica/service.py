@@ -35,6 +35,7 @@ from blockfed.server.coordinator.api.named_operators import get_operator
 from blockfed.server.coordinator.records import INCARNATION_PREFIX, STATE_KEY, ClusterState
 from blockfed.server.coordinator.recovery.witnesses import WitnessTable
 from blockfed.server.coordinator.service import Coordinator
+from blockfed.server.coordinator.state.votes import compute_offer_seconds
 from blockfed.server.deployment.federation import Federation
 from blockfed.server.metadata.member import MemberSupervisor
 from blockfed.server.metadata.store import MetadataStore, StoreUnavailableError, Transaction
@@ -114,6 +115,7 @@ class Replica:
         self._is_registered = False
         self._is_maintenance_due = False
         self._is_verification_due = False
+        self._offered_number = -1  # the last version whose snapshots have waited for its offers
         self._changed = Signal()
 
         peers = [address for address in replicas if address.node != name]
@@ -128,7 +130,9 @@ class Replica:
         self._version_store = VersionStore(
             federation.layout, self._chunks, records, self.history, downloader
         )
-        self._bulk_reader = reader = BulkReader(network, timeout)
+        self._bulk_reader = reader = BulkReader(
+            network, timeout, lambda: self.coordinator.context is not None
+        )
         self._residuals = ResidualCopier(
             self._chunks, reader, downloader, self._wait_for_residual_digests, self._wait_for_vote
         )
@@ -248,6 +252,9 @@ class Replica:
     async def _compact_disk(self, state: ClusterState | None) -> None:
         try:
             if state:
+                if self.coordinator.context and state.latest.number != self._offered_number:
+                    self._offered_number = state.latest.number
+                    await asyncio.sleep(compute_offer_seconds(self.coordinator.context.layout))
                 await self._version_store.compact_versions(state.latest.number)
         except (RequestError, OSError) as error:
             self._raise_alert("snapshots", f"cannot write snapshots or compact packs: {error}")
@@ -387,7 +394,7 @@ class Replica:
             previous_task = self._vote_job.task if self._vote_job else None
             task = asyncio.create_task(self._store_candidate(request, previous_task))
             self._vote_job = _VoteJob(request.sequence_id, request.record.manifest.number, task)
-            task.add_done_callback(lambda _: self._request_maintenance())
+            task.add_done_callback(lambda _: self._finish_vote(request, task))
             task.add_done_callback(lambda _: self._update_throttle())
             self._update_throttle()
         task = self._vote_job.task
@@ -397,6 +404,12 @@ class Replica:
         if error := task.result():
             raise error
         return Vote(incarnation_id=self._incarnation_id)
+
+    def _finish_vote(self, request: VoteRequest, task: asyncio.Task[RequestError | None]) -> None:
+        """After a successful vote, maintenance would delay the commit, which then requests it."""
+        is_open = self.state and self.state.latest.number < request.record.manifest.number
+        if task.cancelled() or task.exception() or task.result() or request.is_early or not is_open:
+            self._request_maintenance()
 
     def _update_throttle(self) -> None:
         """Throttle readers while this replica votes. A leader does so until the commit."""

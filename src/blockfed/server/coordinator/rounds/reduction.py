@@ -118,7 +118,11 @@ class Reducer:
         routing = _build_root_routing(assignments, roots)
         root_ids = frozenset[str]().union(*(a.placement.worker_ids for a in assignments.values()))
         old, new = sealed.index_old_chunks(), record.manifest.index_chunks(context.layout)
-        changed = {index: new[index] for index in roots if new[index] != old[index]}
+        changed = {
+            index: new[index]
+            for index in roots
+            if new[index].state_digests != old[index].state_digests
+        }
         verifications: list[Verification] = []
         for name, assignment in assignments.items():
             computed = {

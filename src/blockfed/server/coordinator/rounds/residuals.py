@@ -20,12 +20,9 @@ from blockfed.protocol.sites import SequenceId
 from blockfed.protocol.versioning import Feature
 from blockfed.protocol.workers import WorkerInfo
 from blockfed.server.coordinator.context import LeaderContext
-from blockfed.server.coordinator.state.votes import collect_majority
+from blockfed.server.coordinator.state.votes import collect_majority, compute_offer_seconds
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
-# The copy starts once the leader has offered the version: 2 s after the commit of 2.4 GB or more.
-MAX_DELAY_SECONDS = 2
-MODEL_BYTES_PER_DELAY_SECOND = 1.2e9
 RETRY_SECONDS = 3
 
 logger = logging.getLogger(__name__)
@@ -35,7 +32,7 @@ async def store_residuals(context: LeaderContext) -> NoReturn:
     """Copy each version's residuals until a majority has them, or the next version commits."""
 
     async def store_version(record: VersionRecord) -> NoReturn:
-        delay = min(context.layout.size / MODEL_BYTES_PER_DELAY_SECOND, MAX_DELAY_SECONDS)
+        delay = compute_offer_seconds(context.layout)
         is_due = bool(record.residual_digests) and _is_supported(context)
         while is_due and context.residual_status.stored_digest != record.digest:
             await asyncio.sleep(delay)

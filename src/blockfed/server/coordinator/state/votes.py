@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 
 from blockfed.concurrency import Result, cancel_tasks, get_monotonic_time
+from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.replicas import VOTE, VoteRequest
@@ -17,6 +18,13 @@ from blockfed.server.metadata.leadership import LeadershipLostError
 from blockfed.transport.leader import CALL_TIMEOUT_SECONDS
 
 MAX_FAILURE_SECONDS = 12  # of votes that lack an unreachable replica, until the leader resigns
+MAX_OFFER_SECONDS = 2
+MODEL_BYTES_PER_OFFER_SECOND = 1.2e9
+
+
+def compute_offer_seconds(layout: Layout) -> float:
+    """Return how long disk work waits after a commit, while the leader answers the sites."""
+    return min(layout.size / MODEL_BYTES_PER_OFFER_SECOND, MAX_OFFER_SECONDS)
 
 
 class UnreachableVoterError(RequestError):
