@@ -9,7 +9,6 @@ import logging
 import os
 import re
 import secrets
-import shutil
 import threading
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -18,6 +17,7 @@ from blockfed.codec.steps import rebuild_chunk
 from blockfed.model.capacity import MAX_STEPS_PER_CHUNK
 from blockfed.model.codec import Payload
 from blockfed.model.record import Digest, compute_digest
+from blockfed.server.replica.chunk_directories import ChunkDirectories
 from blockfed.server.replica.pack_index import Chain, PackIndex
 from blockfed.server.replica.packs import (
     PACK_SUFFIX,
@@ -36,7 +36,6 @@ from blockfed.storage.files import (
     drop_cached_pages,
     replace_file,
     replace_small_files,
-    sync_directory,
 )
 
 CHUNK_NAME_PATTERN = re.compile("[0-9a-f]{64}")  # which excludes a mount point's lost+found
@@ -62,6 +61,7 @@ class ChunkStore:
         self, directory: Path, *, keeps_reserve: bool = False, is_read_only: bool = False
     ) -> None:
         self.directory = directory if is_read_only else create_directory(directory)
+        self.directories = ChunkDirectories(directory)
         self.corrupt_count = 0
         self._keeps_reserve = keeps_reserve
         self._is_read_only = is_read_only
@@ -76,8 +76,9 @@ class ChunkStore:
         self._present_digests: set[Digest] = set()  # found by `list_missing_digests` since a loss
         self._last_collection: object = None  # the arguments and the result of `remove_except`
         self._unloaded_packs = self._list_names()[1]
-        for path in () if is_read_only else directory.glob(f"*{TEMPORARY_SUFFIX}"):
-            path.unlink()
+        for parent in () if is_read_only else self.directories.paths:
+            for path in parent.glob(f"*{TEMPORARY_SUFFIX}"):
+                path.unlink()
         self._load_packs()
 
     def add_backup(self, backup: "ChunkStore") -> None:
@@ -109,7 +110,7 @@ class ChunkStore:
         return file_name
 
     def sync_chunks(self) -> None:
-        sync_directory(self.directory)
+        self.directories.sync_directories()
 
     def read_chunk(self, digest: Digest, check: DiskCheck | None = None) -> memoryview | None:
         """Return the chunk or step if it is intact. What is corrupt is removed, to be repaired."""
@@ -260,7 +261,7 @@ class ChunkStore:
         sooner would be wasted, unless space is short. `new_version_count` counts from the previous
         call.
         """
-        usage, live_sizes = shutil.disk_usage(self.directory), {}
+        usage, live_sizes = self.directories.read_usage(), {}
         is_space_short = self._keeps_reserve and usage.free < SHORT_DISK_FRACTION * usage.total
         with self._lock:
             for name, pack in self._index.packs.items():
@@ -412,7 +413,7 @@ class ChunkStore:
 
     def _list_names(self) -> tuple[set[Digest], set[str]]:
         """Return the names of the chunks' files and of the packs."""
-        names = set(os.listdir(self.directory))
+        names = self.directories.list_names()
         digests = set(filter(CHUNK_NAME_PATTERN.fullmatch, names))
         return digests, {name for name in names - digests if name.endswith(PACK_SUFFIX)}
 
@@ -440,7 +441,7 @@ class ChunkStore:
 
     def _check_reserve(self, size: int) -> None:
         if self._keeps_reserve:
-            usage = shutil.disk_usage(self.directory)
+            usage = self.directories.read_usage()
             if usage.free - size < min(RESERVED_DISK_FRACTION * usage.total, MAX_RESERVED_BYTES):
                 raise OSError(
                     errno.ENOSPC, f"{os.strerror(errno.ENOSPC)}, apart from etcd's reserve"
@@ -468,8 +469,7 @@ class ChunkStore:
         return os.access(self._get_path(digest), os.F_OK)
 
     def _get_path(self, file_name: str) -> str:
-        """Not a `Path`, which interns its parts. Python 3.12 never frees an interned string."""
-        return os.path.join(self.directory, file_name)
+        return self.directories.get_path(file_name)
 
 
 def _combine_contents(

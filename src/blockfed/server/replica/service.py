@@ -5,7 +5,6 @@ import contextlib
 import logging
 import math
 import secrets
-import shutil
 from collections.abc import AsyncIterator, Iterator, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -531,7 +530,7 @@ class Replica:
             self.coordinator.find_loss(),
             self.file_limit.find_alert(),
         )
-        disk_usage = shutil.disk_usage(self._chunks.directory)
+        disk_usage = self._chunks.directories.read_usage()
         return ReplicaStatus(
             name=self.name,
             region=self.region,
