@@ -53,3 +53,49 @@ start again. The count doubles only after 16 round trips, when such a transfer i
 
 More streams [lose on a full, lossy link](links.md#filling-a-lossy-link). So the count follows the bytes that the last transfer had in flight, one stream for each 768 KiB.
 A link below 6 MiB keeps 8 streams. An upload through a proxy is not measured, because the proxy's buffers would count as the link's rate.
+
+## What each change gains
+
+`python -m benchmarks.site_turnaround`: int4, 2 Gbit/s, 150 ms, 4 workers. The site, the servers and the link share 4 cores of a busy machine. Seconds, medians of
+six rounds in two alternating runs. The servers' time between the upload and the download is left out, because it varied from 1.6 to 5.7 s with the load.
+
+| Alone | Until the upload starts | Upload | Download | Sum |
+|---|---|---|---|---|
+| None | 0.76 | 2.05 | 3.52 | 6.3 |
+| Pipelining | 0.77 | 2.05 | 2.12 | 4.9 |
+| Early connections | 0.54 | 1.79 | 3.54 (3.21-3.72) | 5.9 |
+| The stream count | 0.76 | 1.54 | 2.82 | 5.1 |
+| All three | 0.59 | 1.36 | 1.53 | 3.5 |
+
+Early connections shortened only two of those six downloads. In each run's first round, a cap of 9 connections probably left one stream without, so the cap is now 10.
+`prepare_fetch` took the download from 1.50 to 1.47 s in `join_federation`, and from 1.52 to 1.27 s in `join_continuously` (three rounds each).
+With all changes, and the commit of 0.4.1, their rounds fell from 9.3 to 6.0 s and from 11.9 to 6.6 s.
+
+With the shorter commit too, against 3615de7d alternately, at a load average of 110 on 32 cores. Medians and ranges of six rounds:
+
+| Mbit/s, ms | Encoding | 3615de7d | Now | Of which the servers, before and now | Target |
+|---|---|---|---|---|---|
+| 2,000, 150 | int4 | 8.6 (8.4-8.7) | 4.6 (4.4-6.2) | 2.1, 1.3 | 6 |
+| | ternary | 9.5 (9.3-11.3) | 6.2 (4.5-8.8) | 3.8, 2.5 (1.7-5.1) | 5.5, **missed** |
+| 300, 50 | int4 | 11.8 (11.4-12.3) | 10.2 (9.9-11.0) | 2.4, 1.2 | 10.5 |
+| | ternary | 9.9 (9.0-11.7) | 8.0 (7.0-11.2) | 4.3, 3.0 (1.9-5.7) | 7, **missed** |
+
+The targets came from a more loaded machine, on which 3615de7d took 12.9, 21, 12.9 and 20.5 s. With ternary, the servers' fold and commit on shared cores are the largest and most variable part.
+A process's first upload has no measured window yet, and takes 0.5 s longer at 2 Gbit/s.
+
+Lossy links are unchanged within the noise. Mbit/s of `benchmarks.link_emulator`, before and after, in three alternating runs of 50 MB:
+
+| Link | Fetch | Submit |
+|---|---|---|
+| 50 Mbit/s, 60 ms, 1% | 45.0-45.8, 45.3-45.7 | 42.9-44.4, 42.5-43.3 |
+| The same through a proxy | 44.9-45.7, 45.0-45.9 | 40.0-42.2, 38.2-40.7 |
+| 100 Mbit/s, 200 ms, 0.5% | 53-63, 54-56 | 45-61, 41-59 |
+
+All six submits at 50 Mbit/s were 1-5% slower, after their last chunk. Four more pairs of 30 MB, each with a variant without the earlier stall check, showed no such difference.
+
+## What remains
+
+- Slow start takes about 0.6 s of each transfer at 2 Gbit/s, and longer with an MTU of 1,500 bytes. Only a connection that has carried data could avoid it.
+- If the commit itself reports the acceptance, `Client` and `join_federation` still hold their base until then, and so cannot preload. The preloader could continue during slow start,
+  but would have to share each chunk's memory with the decoding threads. Such a site also asks for the version one round trip after the outcome.
+- The completion follows the workers' replies by a round trip.
