@@ -50,7 +50,7 @@ INVITATION = Invitation(
 class MemoryStream:
     """The part of `TlsStream` that an `RequestHandler` uses."""
 
-    is_turn_over, transferred_bytes = False, 0
+    is_turn_over, transferred_bytes, prefix_bytes = False, 0, 0
 
     def __init__(self, content):
         self.content, self.output = bytearray(content), bytearray()
