@@ -70,3 +70,20 @@ def test_update_of_a_lost_delegate_goes_to_one_other_worker(step):
 
     with force_delegation(1):
         run_scenario(scenario, worker_count=4)
+
+
+def test_updates_that_reach_a_new_leader_before_its_assignment_get_delegates():
+    async def scenario(simulation):
+        await wait_for_homes(simulation)
+        site = simulation.workload.sites[0].node
+        await delay_next_request(simulation, sites.READ_CHUNKS.path, 0)
+        simulation.injector.crash_node(simulation.cluster.find_leader(), 30)
+        callees = record_transfers(simulation, site, sites.STAGE_CHUNKS.path)
+
+        await delay_next_request(simulation, workers.ASSIGN.path, 0.8)
+        await wait_for_homes(simulation)
+
+        assert len(set(callees)) == 1
+
+    with force_delegation(1):
+        run_scenario(scenario, worker_count=4)

@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from blockfed.concurrency import Signal, get_monotonic_time, run_until_first
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.sites import GrantClaims
+from blockfed.protocol.sites import GrantClaims, UpdateState
 from blockfed.protocol.workers import WorkerReport
 from blockfed.security.grants import sign_grant
 from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
@@ -34,6 +34,7 @@ from blockfed.server.coordinator.voiding import discard_accumulators
 from blockfed.server.coordinator.workers.admission import find_expired_uploads, is_overdue
 from blockfed.server.coordinator.workers.admission_window import AdmissionWindow
 from blockfed.server.coordinator.workers.group import Assignment, WorkerGroup
+from blockfed.server.coordinator.workers.homes import HomeSelector
 from blockfed.server.coordinator.workers.ingest_rate import IngestRate
 from blockfed.transport.leader import Backoff
 
@@ -308,6 +309,11 @@ class GroupScheduler:
         if is_check_due := is_new or now >= self._checked_at + interval_seconds:
             queue.changed |= dict.fromkeys(u for u in uploads if is_new or is_overdue(u, now))
         changed_uploads, queue.changed = queue.changed, {}
+        for upload in changed_uploads:
+            if upload.may_delegate and upload.state is UpdateState.WAITING:
+                avoided_addresses = context.avoided_workers.get(upload.site, ())
+                selector = HomeSelector(assignment, upload.site, avoided_addresses)
+                upload.delegates = selector.select_delegates(upload.declaration.example_counts)
         use_disks = all(map(self._group.pool.has_usable_disk, assignment.placement.workers))
         gate, reports = self._group.fallback_gate, self._list_reports()
         seconds_to_deadline = context.schedule.deadline - now

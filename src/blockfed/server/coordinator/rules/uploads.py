@@ -102,8 +102,9 @@ class PendingUpload:
     may_be_deferred: bool = False  # its own group is lost, and it can count in the next round
     bytes_per_second: float | None = None
     avoided_workers: tuple[Address, ...] = ()  # by the plan that the site is running
-    delegates: tuple[Address, ...] = ()  # as in `GrantClaims`
+    may_delegate: bool = False
     # Set by admission.
+    delegates: tuple[Address, ...] = ()  # as in `GrantClaims`
     grant: Grant | None = None
     granted_at: float = 0
     progressed_at: float = 0  # the last staged or partly received chunk

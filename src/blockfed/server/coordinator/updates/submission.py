@@ -20,7 +20,6 @@ from blockfed.server.coordinator.updates.residency import check_residency
 from blockfed.server.coordinator.workers.admission import ABSENT_SITE_SECONDS
 from blockfed.server.coordinator.workers.group import WorkerGroup
 from blockfed.server.coordinator.workers.group_choice import NO_CHOICE
-from blockfed.server.coordinator.workers.homes import HomeSelector
 
 
 async def advance_update(
@@ -79,10 +78,10 @@ async def advance_update(
 
 def _has_lost_delegates(context: LeaderContext, upload: PendingUpload) -> bool:
     assignment = context.groups[upload.group_name].assignment
-    if not (upload.delegates and assignment) or upload.completion or upload.is_claimed:
+    if not (upload.delegates and assignment) or upload.state is not UpdateState.UPLOADING:
         return False
     routing = assignment.admission.delegate_planner.get_routing(upload.delegates)
-    return routing.addresses != upload.delegates
+    return routing.addresses != upload.delegates and not upload.is_claimed
 
 
 def _record_unreachable_group(
@@ -116,11 +115,8 @@ def _start_upload(
     is_from_site: bool,  # else the owners replay it
 ) -> PendingUpload:
     upload = PendingUpload(site.name, declaration, get_monotonic_time(), group_name=group.name)
-    is_supported = context.state_store.state.supports_feature(Feature.DELEGATED_UPLOADS)
-    if is_from_site and is_supported and group.assignment:
-        avoided_addresses = context.avoided_workers.get(site.name, ())
-        selector = HomeSelector(group.assignment, site.name, avoided_addresses)
-        upload.delegates = selector.select_delegates(declaration.example_counts)
+    state = context.state_store.state
+    upload.may_delegate = is_from_site and state.supports_feature(Feature.DELEGATED_UPLOADS)
     context.record_site_group(site.name, group)
     # In the first round of a term, it may have waited under other leaders since its base.
     if (round_number := context.state_store.round.number) > context.first_round_number:
