@@ -16,7 +16,7 @@ REFERENCE_PATTERN = re.compile(r"\0(-?[0-9]{1,9})")
 DIGEST_LENGTH = 66  # with its quotes
 
 
-@functools.lru_cache(maxsize=1)  # every site asks for the same one
+@functools.lru_cache(maxsize=2)  # of the latest version, and of the candidate
 def encode_manifest_delta(manifest_json: str, parent_json: str) -> str:
     indexes = {digest: index for index, digest in enumerate(DIGEST_PATTERN.findall(parent_json))}
     last_index = 0

@@ -12,6 +12,7 @@ from blockfed.model.ledger import Ledger
 from blockfed.model.manifest import BlockEntry
 from blockfed.model.version import VersionRecord
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.manifest_delta import encode_manifest_delta
 from blockfed.protocol.replicas import VoteRequest
 from blockfed.protocol.sites import Routing
 from blockfed.protocol.workers import FinalizeReply
@@ -32,6 +33,8 @@ from blockfed.server.coordinator.state.votes import collect_votes
 from blockfed.server.coordinator.workers.group import WorkerGroup
 
 LARGE_LEDGER_BYTES = 16 << 20
+MIN_EARLY_DELTA_BYTES = 256 << 10  # of a manifest whose delta would delay the first offer
+
 logger = logging.getLogger(__name__)
 
 
@@ -165,9 +168,13 @@ async def commit_candidate(
     candidate can differ from the committed version by one update. See journal/prefetch.md.
     """
     context.set_activity("a majority of the replicas to store the new version")
+    record, parent = candidate.record, context.state_store.round.parent
+    if len(record.manifest_json) > MIN_EARLY_DELTA_BYTES:  # it fills the function's cache
+        arguments = record.manifest_json, parent.manifest_json
+        asyncio.get_running_loop().run_in_executor(None, encode_manifest_delta, *arguments)
     try:
         with context.vote_monitor.monitor_vote():
-            record, votes = candidate.record, await store_candidate(context, candidate)
+            votes = await store_candidate(context, candidate)
     except RequestError:
         context.vote_monitor.has_failed = True
         raise
