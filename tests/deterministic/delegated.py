@@ -1,9 +1,14 @@
-"""Schedules of the other kinds, in which every transfer goes to one or two delegates."""
+"""Schedules of the other kinds, in which every transfer goes to one or two delegates.
+
+With an even seed, sites also start their fetches from early offers.
+"""
 
 import contextlib
+import math
 from dataclasses import replace
 from unittest import mock
 
+from blockfed.client import fetch
 from blockfed.server.coordinator.workers import delegates
 from tests.deterministic.combined import run_combined_schedule
 from tests.deterministic.masked import run_masked_schedule
@@ -33,7 +38,10 @@ def force_delegation(delegate_count):
 
 
 def run_delegated_schedule(seed):
-    with force_delegation(1 + seed // 3 % 2) as counts:
+    with (
+        force_delegation(1 + seed // 3 % 2) as counts,
+        mock.patch.object(fetch, "MIN_PREFETCH_BYTES", math.inf if seed % 2 else 0),
+    ):
         result = RUNNERS[seed % len(RUNNERS)](seed)
     common_counts = {name: result.counts[name] for name in ("virtual_seconds", "versions")}
     return replace(result, counts=common_counts | {"delegations": sum(map(bool, counts))})

@@ -11,21 +11,25 @@
    an equal manifest. If a later version is offered although chunks of this one have arrived, lease
    this one and request it by `number`. Take the later one only if that fails or gives another
    digest.
+
+After `prefetch_offer`, step 3 starts with that earlier offer, while step 1 runs. The fetch ends
+only if both name the same version.
 """
 
+import asyncio
 import contextlib
 import functools
 import logging
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
-from typing import NoReturn, Protocol
+from typing import Any, NoReturn, Protocol
 
 from blockfed.client.early_connections import EarlyConnector
 from blockfed.client.leases import VersionLease
 from blockfed.client.progress import Progress, ProgressCallback
 from blockfed.client.threads import short_switch_interval
-from blockfed.concurrency import run_until_first
+from blockfed.concurrency import cancel_tasks, get_monotonic_time, run_all, run_until_first
 from blockfed.errors import BlockfedError, ConfigurationError
 from blockfed.model.layout import Chunk, Layout
 from blockfed.model.manifest import Manifest, ReceivedManifest, VersionId
@@ -48,6 +52,8 @@ from blockfed.transport.transfers import (
 
 # Replicas have a fraction of the workers' bandwidth, so a site first waits for a new placement.
 FAILURES_BEFORE_REPLICA_FALLBACK = 5
+MIN_PREFETCH_BYTES = 64 << 20  # of the model; for a smaller one, the further poll costs more
+MAX_EARLY_OFFER_SECONDS = 2  # after which a later version is too likely
 
 # The names of blocks, or a function that selects them from the fetched version's layout.
 BlockSelection = Sequence[str] | Callable[[Layout], Iterable[str]]
@@ -146,6 +152,17 @@ def _parse_manifest(manifest_json: str) -> tuple[VersionId, Manifest]:
     return VersionId(number=manifest.number, digest=digest), manifest
 
 
+async def _confirm_offer(offer: _Offer, request: Awaitable[_Offer]) -> None:
+    if (latest := await request).version != offer.version:
+        detail = f"version {latest.version.number} has replaced an early offer"
+        raise RequestError(ErrorCode.UNAVAILABLE, detail)
+
+
+def _has_result(request: asyncio.Task[_Offer], version: VersionId) -> bool:
+    has_succeeded = request.done() and not (request.cancelled() or request.exception())
+    return has_succeeded and request.result().version == version
+
+
 class VersionFetcher:
     def __init__(
         self,
@@ -165,6 +182,7 @@ class VersionFetcher:
         self.thresholds = profile.thresholds  # likewise
         self._highest_offered_number = 0
         self._highest_offer: _Offer | None = None
+        self._prefetch: asyncio.Task[tuple[_Offer, float] | None] | None = None  # with its time
         self.last_error: RequestError | None = None
         self.connector = EarlyConnector(leader)
         self._leader = leader
@@ -172,6 +190,13 @@ class VersionFetcher:
         self._downloader = ChunkDownloader(
             leader.network, leader.replicas, TRANSFER_TIMEOUT_SECONDS
         )
+
+    def prefetch_offer(self) -> None:
+        """Wait for the next offer in the background, for a fetch that follows the commit."""
+        is_large = self._profile.layout.size >= MIN_PREFETCH_BYTES
+        is_running = self._prefetch and not self._prefetch.done()
+        if self.highest_seen and is_large and self._leader.can_add_poll() and not is_running:
+            self._prefetch = asyncio.create_task(self._wait_for_offer(self.highest_seen.number))
 
     async def fetch_version(
         self,
@@ -189,7 +214,37 @@ class VersionFetcher:
         async with contextlib.aclosing(VersionLease(self._leader)) as lease:
             if number is not None:
                 await lease.select_version(number)
-            return await self._fetch_version(sink, blocks, number, after, on_progress, lease)
+            prefetch = self._prefetch if number is None else None
+            tasks: list[asyncio.Task[Any]] = [prefetch] if prefetch else []
+            early = None
+            try:
+                if prefetch:
+                    self._prefetch = None
+                    tasks.append(
+                        request := asyncio.create_task(self._request_version(None, after, None))
+                    )
+                    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                    early = self._select_early_offer(prefetch, after) or await request, request
+                return await self._fetch_version(
+                    sink, blocks, number, after, on_progress, lease, early
+                )
+            finally:
+                await cancel_tasks(tasks)
+
+    async def _wait_for_offer(self, after: int) -> tuple[_Offer, float] | None:
+        with contextlib.suppress(BlockfedError, ValueError):  # the fetch's own request reports it
+            return await self._request_version(None, after, None), get_monotonic_time()
+        return None
+
+    def _select_early_offer(
+        self, prefetch: asyncio.Task[tuple[_Offer, float] | None], after: int | None
+    ) -> _Offer | None:
+        if not (prefetch.done() and (result := prefetch.result())):
+            prefetch.cancel()
+            return None
+        offer, received_at = result
+        is_recent = get_monotonic_time() < received_at + MAX_EARLY_OFFER_SECONDS
+        return offer if is_recent and (after is None or offer.version.number > after) else None
 
     async def _fetch_version(
         self,
@@ -199,12 +254,14 @@ class VersionFetcher:
         after: int | None,
         on_progress: ProgressCallback | None,
         lease: VersionLease,
+        early: tuple[_Offer, asyncio.Task[_Offer]] | None,  # with the request that confirms it
     ) -> tuple[VersionId, Manifest]:
         backoff, policy = Backoff(), _SourcePolicy()
         offer: _Offer | None = None
         started_offer: _Offer | None = None  # the last one of which a chunk was downloaded
         while True:
-            offer = await self._request_version(number, after, offer)
+            offer, request = early or (await self._request_version(number, after, offer), None)
+            early = None
             if started_offer and offer.version.number > started_offer.version.number:
                 started_offer = await self._resume_version(started_offer, lease)
                 offer = started_offer or offer
@@ -217,13 +274,12 @@ class VersionFetcher:
             progress = Progress(total_bytes, on_progress)
             progress.add_bytes(total_bytes - sum(chunk.size for chunk in missing_chunks))
             cached_bytes = progress.completed_bytes
+            steps = [_confirm_offer(offer, request)] if request else []
+            if missing_chunks:
+                sources = policy.select_sources(offer)
+                steps.append(self._download_offer(offer, missing_chunks, sources, sink, progress))
             try:
-                if missing_chunks:
-                    sources = policy.select_sources(offer)
-                    await run_until_first(
-                        self._download_chunks(offer, missing_chunks, sources, sink, progress),
-                        self._detect_lost_worker(offer.version, sources.routing, progress),
-                    )
+                await (run_all(steps) if request or not steps else steps[0])
             except RequestError as error:
                 self.last_error = error
                 logger.info("download of version %d failed: %s", offer.version.number, error)
@@ -235,11 +291,25 @@ class VersionFetcher:
                 await wait_for_abandoned_transfers(self._leader.network)
                 continue
             finally:
-                if progress.completed_bytes > cached_bytes:
+                is_confirmed = not request or _has_result(request, offer.version)
+                if progress.completed_bytes > cached_bytes and is_confirmed:
                     started_offer = offer
             self.last_error = None
             self.highest_seen = offer.version
             return offer.version, offer.manifest
+
+    async def _download_offer(
+        self,
+        offer: _Offer,
+        chunks: Sequence[Chunk],
+        sources: _Sources,
+        sink: ChunkSink,
+        progress: Progress,
+    ) -> None:
+        await run_until_first(
+            self._download_chunks(offer, chunks, sources, sink, progress),
+            self._detect_lost_worker(offer.version, sources.routing, progress),
+        )
 
     async def _detect_lost_worker(
         self, version: VersionId, routing: Routing | None, progress: Progress

@@ -133,6 +133,7 @@ class SimulatedSite:
         self._version = version
         self._sink = DigestSink(self._profile.layout, manifest, self._plan.example_counts, bases)
         self._fetcher = VersionFetcher(self._connection.leader, self._profile, version)
+        self._connection.leader.on_upload_complete = self._fetcher.prefetch_offer
 
     def announce_round(self, start: RoundStart) -> None:
         self._rounds.put_nowait(start)

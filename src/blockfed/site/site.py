@@ -159,6 +159,7 @@ class Site:
             return list(layout.blocks)
 
         self._fetcher = fetcher = self._fetcher or VersionFetcher(self._leader, profile)
+        self._leader.on_upload_complete = fetcher.prefetch_offer
         while True:
             fetcher.highest_seen = read_highest_version(self._directory)
             cache = VersionCache(self._directory / "cache", profile.layout, self._verified)

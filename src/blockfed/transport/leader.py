@@ -46,7 +46,7 @@ from blockfed.protocol.witnesses import REPORT_ATTESTATION, Attestation, Witness
 from blockfed.transport.home import HomeClient
 from blockfed.transport.http.client import HttpNetwork, OutgoingRelayRequest
 from blockfed.transport.http.framing import decode_message
-from blockfed.transport.leader_watch import LeaderWatch
+from blockfed.transport.leader_watch import LeaderWatch, has_spare_connections
 from blockfed.transport.outage import OutageLog
 from blockfed.transport.regions import RegionSelector
 from blockfed.transport.shared_poll import SharedPoll
@@ -82,6 +82,7 @@ class LeaderClient:
         self.attestation: Attestation | None = None  # of the highest version that a site has seen
         self.on_announcement: Callable[[str], None] = lambda _: None  # gets its digest
         self.on_pause_state: Callable[[bool], None] = lambda _: None
+        self.on_upload_complete: Callable[[], None] = lambda: None  # called by the sender
         self.regions = RegionSelector(network, lambda: self.call(GET_REGIONS, Empty()))
         self.home = HomeClient(network, lambda: self.regions.get_allowed_names())
         self._candidates = deque(replicas)  # the presumed leader is first
@@ -139,6 +140,10 @@ class LeaderClient:
         elif isinstance(reply, UpdateStatus) and isinstance(request, SubmitRequest):
             self._shared_poll.record_status(request, reply)
         return cast(Reply, reply)
+
+    def can_add_poll(self) -> bool:
+        """Return whether the leader and this client's link can spare an optional long poll."""
+        return self.load_factor <= 1 and has_spare_connections(self.network)
 
     def move_replicas(self, addresses: Sequence[Address]) -> None:
         """Use `addresses` for the replicas of the same names, also in the running calls."""

@@ -21,6 +21,11 @@ WATCH_TIMEOUT_SECONDS = WATCH_POLL_SECONDS + 10
 MIN_CONNECTION_LIMIT = 8  # under a lower one, calls and transfers need every connection
 
 
+def has_spare_connections(network: Network) -> bool:
+    limit = network.pool.limiter.get_limit() if isinstance(network, HttpNetwork) else math.inf
+    return limit >= MIN_CONNECTION_LIMIT
+
+
 class LeaderWatch:
     """Holds one long poll at a follower, for as long as any call is waiting."""
 
@@ -70,10 +75,8 @@ class LeaderWatch:
             self._task = asyncio.create_task(self._poll_followers(get_leader()))
 
     def _is_needed(self) -> bool:
-        network = self._network
-        limit = network.pool.limiter.get_limit() if isinstance(network, HttpNetwork) else math.inf
-        is_possible = self.is_supported and self._has_followers and limit >= MIN_CONNECTION_LIMIT
-        return is_possible and bool(self._scopes)
+        is_possible = self.is_supported and self._has_followers
+        return is_possible and has_spare_connections(self._network) and bool(self._scopes)
 
     async def _poll_followers(self, leader: str) -> None:
         while self._is_needed():

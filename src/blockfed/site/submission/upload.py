@@ -253,6 +253,7 @@ class UpdateSender:
         if errors:
             return None
         self.last_error = None
+        self._leader.on_upload_complete()
         elapsed_seconds = get_monotonic_time() - started_at
         if not plan.is_resumed and elapsed_seconds > 0 and self._total_bytes:
             self.bytes_per_second = self._total_bytes / elapsed_seconds
