@@ -82,7 +82,7 @@ def test_window_also_limits_uploads_that_are_declared_one_by_one():
     for index in range(400):
         upload = build_upload(f"site-{index}", "report", None, state=UpdateState.UPLOADING)
         window.start_pass(index / 1000, 600, 0, waiting_count + 1)
-        waiting_count += not window.acquire_slot(upload, 1, index / 1000)
+        waiting_count += not window.acquire_slot(upload, UPLOAD_BYTES, index / 1000)
 
     assert waiting_count == 400 - MIN_SLOT_COUNT
 
@@ -94,12 +94,12 @@ def test_stalled_uploads_lose_their_slots():
         for index in range(MIN_SLOT_COUNT + 1)
     ]
     window.start_pass(0, 600, 0, waiting_count=200)
-    results = [window.acquire_slot(upload, 1, 0) for upload in uploads]
+    results = [window.acquire_slot(upload, UPLOAD_BYTES, 0) for upload in uploads]
     assert results == [True] * MIN_SLOT_COUNT + [False]
 
     window.start_pass(4, 600, 0, waiting_count=200)
 
-    assert all(window.acquire_slot(upload, 1, 4) for upload in uploads[1:])
+    assert all(window.acquire_slot(upload, UPLOAD_BYTES, 4) for upload in uploads[1:])
 
 
 @pytest.mark.parametrize(
@@ -119,3 +119,11 @@ def test_full_window_delays_no_slow_or_urgent_upload(rate, is_urgent):
 
     assert (len(selected), selected[-1]) == (MIN_SLOT_COUNT + 1, uploads[-1])
     assert window.is_delaying
+
+
+def test_tiny_uploads_wait_for_no_slot():
+    window = AdmissionWindow()
+    uploads = [build_upload(f"site-{index}", "report", None) for index in range(4000)]
+    window.start_pass(0, 600, 0, len(uploads))
+
+    assert all(window.acquire_slot(upload, 16_000, 0) for upload in uploads)

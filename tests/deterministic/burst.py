@@ -80,6 +80,7 @@ def force_bursts(has_delegates=False):
         (hold, "MAX_ACCEPTANCE_DELAY_SECONDS", 3),
         (hold.BurstHold, "renew_hold", lambda self, now, _: renew_hold(self, now, 0.1)),
         (admission_window, "MIN_SLOT_COUNT", 2),
+        (admission_window, "MIN_WINDOW_BYTES", 0),
         (admission_window, "MIN_REMAINDER_RATIO", -1),
         (admission_window, "DEADLINE_MARGIN_SECONDS", 0),
         (window, "start_pass", start_pass_without_rate),

@@ -12,6 +12,7 @@ from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 
 MIN_SLOT_COUNT = 64
+MIN_WINDOW_BYTES = 128 << 20  # fewer in flight congest no link, and round trips limit their rate
 MIN_RATE_GAIN = 1.3  # of a doubled window; a smaller one may be noise
 FIRST_PROBE_SECONDS = 2  # of a burst, whose connections must open first
 PROBE_SECONDS = 1.25  # until the ingest rate reflects a new size
@@ -73,7 +74,8 @@ class AdmissionWindow:
             and now >= self._arrived_at + ARRIVAL_GAP_SECONDS
         )
         is_exempt = not self._is_enforced or is_remainder or upload.is_urgent
-        if len(self._slots) >= self._size and not is_exempt:
+        is_full = len(self._slots) >= max(self._size, MIN_WINDOW_BYTES / max(size_bytes, 1))
+        if is_full and not is_exempt:
             self.is_delaying = True
             return False
         self._slots[upload] = now, size_bytes
