@@ -77,9 +77,10 @@ class HomeClient:
         """Return the routing for a download: at the delegates, and at no silent worker."""
         now = get_monotonic_time()
         silent = [a for a, s in self._suspensions.items() if s.is_silent and now < s.ends_at]
-        if silent or not self._route:
-            return routing.avoid_workers(silent)
-        return routing.delegate_chunks(self._route.delegates)
+        delegates = self._route.delegates if self._route else ()
+        if delegates and set(delegates).isdisjoint(silent):
+            routing = routing.delegate_chunks(delegates)
+        return routing.avoid_workers(silent)
 
     def record_reply(self, request: Record, reply: RoutingReply, *, is_direct: bool) -> None:
         if is_direct:
