@@ -47,6 +47,7 @@ A wrong guess: a sealed round keeps a revoked site's update in its ledger, and h
 |---|---|---|---|---|
 | `--seed 1 --round-seconds 2` | 53, of all 40 basic types | 1,402 and 1,394 | 0 and 0 | 16 s |
 | `--seed 2 --round-seconds 3 --regions`, only the 8 types for regions | 11 | 312 and 331 | 0 and 0 | 21 s |
+| `--seed 3 --round-seconds 3 --mixed`, with PyTorch's continuous loop, and 5 types | 6 | 398 and 384 | 0 and 0 | 33 s |
 
 The faults select the default study's leader, so they hit the further study's only by chance. The rollback, full disks and corrupt chunks affect the default study alone.
 
