@@ -8,10 +8,12 @@ import pytest
 
 from blockfed import Client
 from blockfed.protocol.errors import ErrorCode, RequestError
+from blockfed.protocol.membership import SiteRecord
 from blockfed.protocol.rpc import Peer, Role
 from blockfed.protocol.sites import SequenceId
 from blockfed.security.revocation import MAX_LIST_AGE_SECONDS
 from blockfed.server.cluster.backup import write_backup
+from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.reader_list import ReaderList
 from blockfed.server.replica.readers import ReaderRegistry
 from blockfed.server.worker import state as worker_state
@@ -65,8 +67,8 @@ def test_only_registered_readers_get_chunks_after_a_restore(tmp_path):
 
 @pytest.mark.parametrize(("lost_versions", "is_sent"), [(((1, 10),), True), ((), False)])
 def test_list_is_sent_only_after_a_loss_and_until_it_is_reported(lost_versions, is_sent):
-    state = SimpleNamespace(lost_versions=lost_versions, operators={})
-    registry = {"site": SimpleNamespace(credential_id="id")}
+    state = ClusterState.model_construct(lost_versions=lost_versions)
+    registry = {"site": SiteRecord(name="site", credential_id="id", modalities=())}
     state_store = SimpleNamespace(state=state, registry=registry, registry_revision=1)
     reader_list = ReaderList(state_store, lambda: SequenceId(1, 1))
 
