@@ -87,6 +87,48 @@ def test_window_also_limits_uploads_that_are_declared_one_by_one():
     assert waiting_count == 400 - MIN_SLOT_COUNT
 
 
+def test_window_starts_larger_with_many_workers():
+    window = AdmissionWindow()
+    window.set_worker_count(30)
+    window.start_pass(0, 600, 0, waiting_count=400)
+    uploads = (build_upload(f"site-{index}", "report", None) for index in range(400))
+
+    assert sum(window.acquire_slot(upload, 1, 0) for upload in uploads) == 120
+
+
+@pytest.mark.parametrize(
+    ("site_count", "block_mib", "expected_count", "expected_fit"),
+    [(100, 4, 64, True), (400, 24, 43, False), (400, 48, 32, False), (400, 128, 16, False)],
+)
+def test_large_uploads_leave_half_of_the_memory_free(
+    site_count, block_mib, expected_count, expected_fit
+):
+    layout = build_layout(dict.fromkeys(SITE_COUNTS, block_mib))  # each worker has 1 GiB
+    placement = place_chunks(layout, build_workers(2), SITE_COUNTS, None)
+    admission, window = Admission(layout, placement, SITE_COUNTS), AdmissionWindow()
+    uploads = [build_upload(f"site-{index}", "report", None) for index in range(site_count)]
+    window.start_pass(0, 600, 0, site_count)
+
+    selected = admission.select_uploads(uploads, 0, 600, [], window=window)
+
+    assert (len(selected), admission.fits_waiting_uploads()) == (expected_count, expected_fit)
+
+
+def test_window_ignores_one_stall():
+    window = AdmissionWindow()
+    run_burst(window, site_rate=1e9)
+    uploads = [
+        build_upload(f"site-{index}", "report", None, state=UpdateState.UPLOADING)
+        for index in range(400)
+    ]
+
+    for now, rate in [(600, 0), (600.1, 0), (602.1, SERVER_RATE), (603.4, 0)]:
+        window.start_pass(now, 600, rate, len(uploads))
+        slot_count = sum(window.acquire_slot(upload, 1, now) for upload in uploads)
+
+    assert slot_count <= MIN_SLOT_COUNT
+
+
 def test_stalled_uploads_lose_their_slots():
     window = AdmissionWindow()
     uploads = [

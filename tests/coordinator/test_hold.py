@@ -85,13 +85,16 @@ def test_hold_ends_once_an_urgent_upload_is_complete():
     assert not is_held(hold, 1.1, 5)
 
 
-def test_hold_ends_while_an_upload_waits_for_staging_space():
-    hold = BurstHold(queue := build_queue(waiting_count=1), CONFIG)
-    assert is_held(hold, 1, 5)
-
+@pytest.mark.parametrize(("slow_count", "expected"), [(5, True), (6, False)])
+def test_hold_keeps_uploads_from_staging_space_only_while_the_links_are_full(slow_count, expected):
+    hold = BurstHold(queue := build_queue(uploading_count=30, waiting_count=300), CONFIG)
     queue.is_blocked = True
+    assert is_held(hold, 10, 30)
 
-    assert not hold.is_active(1)
+    for upload in list(queue.by_state[UpdateState.UPLOADING])[:slow_count]:
+        upload.is_slow = True
+
+    assert hold.is_active(10) == expected
 
 
 def test_hold_covers_the_last_uploads_while_they_progress():
@@ -103,6 +106,15 @@ def test_hold_covers_the_last_uploads_while_they_progress():
     assert is_held(hold, 4, math.inf)
     assert not is_held(hold, 4.5, math.inf)
     assert not is_held(hold, 4.6, 1)
+
+
+def test_hold_covers_the_resends_after_a_new_assignment():
+    hold = BurstHold(build_queue(), CONFIG)
+    assert not is_held(hold, 10, math.inf)
+
+    hold.assigned_at = 10
+
+    assert is_held(hold, 11, math.inf)
 
 
 def test_hold_ends_with_the_last_upload():

@@ -72,8 +72,8 @@ def force_bursts(has_delegates=False):
         finally:
             counts["closing_fallbacks" if store.round is open_round else "closing_commits"] += 1
 
-    def start_pass_without_rate(self, now, seconds_to_deadline, _, waiting_count):
-        start_pass(self, now, seconds_to_deadline, 0, waiting_count)
+    def start_pass_without_rate(self, now, seconds_to_deadline, _, *arguments):
+        start_pass(self, now, seconds_to_deadline, 0, *arguments)
 
     replacements = [
         (workload, "MAX_TRAINING_SECONDS", 0.3),
@@ -81,6 +81,7 @@ def force_bursts(has_delegates=False):
         (hold.BurstHold, "renew_hold", lambda self, now, _: renew_hold(self, now, 0.1)),
         (admission_window, "MIN_SLOT_COUNT", 2),
         (admission_window, "MIN_WINDOW_BYTES", 0),
+        (admission_window, "MIN_SLOTS_PER_WORKER", 0),
         (admission_window, "MIN_REMAINDER_RATIO", -1),
         (admission_window, "DEADLINE_MARGIN_SECONDS", 0),
         (window, "start_pass", start_pass_without_rate),

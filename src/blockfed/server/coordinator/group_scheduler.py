@@ -100,7 +100,9 @@ class GroupScheduler:
         """Return whether uploads are due. If a compaction has claimed them, no batch starts."""
         context, group, open_round = self._context, self._group, self._context.state_store.round
         if cutoff is None and self._is_holding(now):
-            if group.assignment and (uploads := select_early_uploads(context, group.assignment)):
+            if group.assignment and (
+                uploads := select_early_uploads(context, group.assignment, now)
+            ):
                 self._start_claimed_step(partial(self._add_early_sums, group.assignment), uploads)
             return False
         if cutoff is None and not group.uploads.is_batch_due(context.federation.cluster, now):
@@ -223,6 +225,8 @@ class GroupScheduler:
             group.assignment_attempt_count = 0
             if new:
                 await resume_uploads(context, new)
+                self._window.set_worker_count(len(new.placement.workers))
+                self._hold.assigned_at = get_monotonic_time()
             else:
                 context.set_assignment(group, None)
 
@@ -319,9 +323,8 @@ class GroupScheduler:
         seconds_to_deadline = context.schedule.deadline - now
         self._ingest_rate.record_reports(reports, now)
         rate = self._ingest_rate.bytes_per_second
-        self._window.start_pass(
-            now, seconds_to_deadline, rate, len(uploads) - len(queue.by_upload_id)
-        )
+        waiting_count = len(uploads) - len(queue.by_upload_id)
+        self._window.start_pass(now, seconds_to_deadline, rate, waiting_count, queue.is_blocked)
         for upload in assignment.admission.select_uploads(
             changed_uploads,
             now,
@@ -340,9 +343,11 @@ class GroupScheduler:
             )
             context.updates.grant_upload(upload, sign_grant(claims, state.grant_key), now)
             context.site_signals[upload.site].notify()
-        # A wait for a slot is no lack of space, so it causes no compaction and no eviction.
+        # A wait for a slot causes no eviction, and a compaction only if memory will be lacking.
         queue.is_delayed = self._window.is_delaying
-        queue.is_blocked = len(uploads) > len(queue.by_upload_id) and not queue.is_delayed
+        queue.is_blocked = len(uploads) > len(queue.by_upload_id) and not (
+            queue.is_delayed and assignment.admission.fits_waiting_uploads()
+        )
         if not is_check_due:
             return
         self._checked_assignment, self._checked_at = assignment, now

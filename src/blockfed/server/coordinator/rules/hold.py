@@ -28,14 +28,16 @@ class BurstHold:
     """The hold of one worker group's batches."""
 
     def __init__(self, queue: UploadQueue, config: ClusterConfig) -> None:
+        self.assigned_at = -math.inf  # a new assignment makes the sites resend a worker's chunks
         self._queue, self._config = queue, config
         self._expires_at = -math.inf
 
     def renew_hold(self, now: float, remaining_seconds: float) -> None:
         """Start, renew or end the hold. The incomplete uploads need `remaining_seconds`.
 
-        A hold starts only with `batch_size` of them, which end in time or have just started. It
-        outlasts each renewal by `batch_delay_seconds`, for TCP's retransmissions and slower sites.
+        A hold starts only with `batch_size` of them, which end in time, have just started, or keep
+        others waiting. It outlasts each renewal by `batch_delay_seconds`, for TCP's retransmissions
+        and slower sites.
         """
         complete = list(self._queue.by_state[UpdateState.COMPLETE])
         max_seconds = min(get_acceptance_deadline(complete) - now, MAX_ACCEPTANCE_DELAY_SECONDS)
@@ -44,18 +46,23 @@ class BurstHold:
             self._expires_at = -math.inf
         elif (
             self._count_new_uploads(now) >= batch_size
+            or (self._queue.by_state[UpdateState.WAITING] and self._has_full_links())
             or (self._queue.incomplete_count >= batch_size and remaining_seconds < max_seconds)
             or (self.is_active(now) and remaining_seconds < delay_seconds)
         ):
             self._expires_at = now + delay_seconds
 
     def is_active(self, now: float) -> bool:
-        """Only a batch frees the staging space for which an upload waits."""
+        """If uploads wait for staging space, compactions must keep the links full."""
         queue = self._queue
-        return (
-            now < self._expires_at and queue.incomplete_count > 0 and not queue.has_waiting_uploads
-        )
+        if now >= self._expires_at or not queue.incomplete_count:
+            return False
+        return not queue.has_waiting_uploads or self._has_full_links()
+
+    def _has_full_links(self) -> bool:
+        uploads = self._queue.by_state[UpdateState.UPLOADING]
+        return sum(not upload.is_slow for upload in uploads) >= self._config.batch_size
 
     def _count_new_uploads(self, now: float) -> int:
         uploads = self._queue.by_state[UpdateState.UPLOADING]
-        return sum(now - upload.granted_at < UNMEASURED_SECONDS for upload in uploads)
+        return sum(now - max(u.granted_at, self.assigned_at) < UNMEASURED_SECONDS for u in uploads)

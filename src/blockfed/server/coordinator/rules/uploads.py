@@ -145,7 +145,7 @@ class UploadQueue:
         self.by_state: dict[UpdateState, dict[PendingUpload, None]] = defaultdict(dict)
         self.changed: dict[PendingUpload, None] = {}  # since the last admission
         self.is_blocked = False  # the last admission left an upload waiting for space
-        self.is_delayed = False  # or else for a slot of the admission window
+        self.is_delayed = False  # for a slot of the admission window
         self.min_batch_delay_seconds = 0.0
         self.progressed_at = 0.0  # the last progress of any upload
         self._compactions: dict[CompactedUploads, None] = {}

@@ -7,7 +7,7 @@ See journal/upload-pipeline.md.
 from collections.abc import Sequence
 
 from blockfed.protocol.versioning import Feature
-from blockfed.server.coordinator.context import LeaderContext
+from blockfed.server.coordinator.context import TICK_SECONDS, LeaderContext
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 from blockfed.server.coordinator.updates.batch import (
     build_members,
@@ -21,11 +21,13 @@ MIN_EARLY_SUM_SIZE = 8  # uploads; each step also reads and writes the sums
 MAX_STEP_COUNT = 16  # in one burst; each adds one float32 roundoff to the error
 
 
-def select_early_uploads(context: LeaderContext, assignment: Assignment) -> list[PendingUpload]:
+def select_early_uploads(
+    context: LeaderContext, assignment: Assignment, now: float
+) -> list[PendingUpload]:
     """Return the complete uploads that no sum has, once they are enough for a step."""
     state_store, queue = context.state_store, assignment.group.uploads
-    if not state_store.state.supports_feature(Feature.EARLY_SUMS):
-        return []
+    if queue.has_waiting_uploads or not state_store.state.supports_feature(Feature.EARLY_SUMS):
+        return []  # a compaction also frees their memory
     uploads = [
         upload
         for upload in queue.list_complete_uploads()
@@ -34,7 +36,11 @@ def select_early_uploads(context: LeaderContext, assignment: Assignment) -> list
         and state_store.round.can_accept_upload(upload)
     ]
     min_count = max(MIN_EARLY_SUM_SIZE, len(queue.by_site) / MAX_STEP_COUNT)
-    return uploads if len(uploads) >= min_count else []
+    if len(uploads) < min_count:
+        return []
+    # A step would delay the batch, unless the last uploads have stalled.
+    is_ending = queue.incomplete_count < min_count and now - uploads[-1].completed_at < TICK_SECONDS
+    return [] if is_ending else uploads
 
 
 async def add_early_sums(

@@ -63,6 +63,7 @@ class _Demand(NamedTuple):
     seconds: float  # of the transfer
     declared_second: int
     total_bytes: int  # the sum of `size`
+    memory_fraction: float  # of the budget, at the worker where that is highest
 
     @property
     def needs_disk(self) -> bool:
@@ -170,7 +171,9 @@ class Admission:
                 (size > free_memory + free_disk.clip(max=0)).any()
             )
             if not is_memory_full:
-                if window and not window.acquire_slot(upload, demand.total_bytes, now):
+                if window and not window.acquire_slot(
+                    upload, demand.total_bytes, now, demand.memory_fraction
+                ):
                     is_window_full = True
                     continue
                 free_memory -= size
@@ -178,6 +181,11 @@ class Admission:
             elif demand.exceeds_memory:  # it waits for the disks, so later cohorts get none
                 last_cohort = cohort
         return selected
+
+    def fits_waiting_uploads(self) -> bool:
+        """Return whether the free memory holds every fast upload that waits."""
+        fraction = sum(demand.memory_fraction for demand in self._waiting[False])
+        return fraction + self._compute_memory_fraction(self._used[MEMORY]) <= 1
 
     def estimate_remaining_bytes(self, reports: Collection[WorkerReport]) -> float:
         """Return the bytes that the declared uploads have yet to send."""
@@ -296,7 +304,6 @@ class Admission:
             upload.declaration.update_id,  # sites that declare back to back may share one link
             upload.site,
         )
-        total_bytes = int(size.sum())
         return _Demand(
             priority,
             upload,
@@ -305,8 +312,12 @@ class Admission:
             exceeds_memory,
             seconds,
             declared_second,
-            total_bytes,
+            int(size.sum()),
+            self._compute_memory_fraction(size),
         )
+
+    def _compute_memory_fraction(self, size: NDArray[np.int64]) -> float:
+        return float((size / np.maximum(self._memory_budget, 1)).max())
 
     def _compute_sizes(
         self,

@@ -7,18 +7,24 @@ See journal/upload-pipeline.md.
 """
 
 import math
+from typing import NamedTuple
 
 from blockfed.protocol.sites import UpdateState
 from blockfed.server.coordinator.rules.uploads import PendingUpload
 
 MIN_SLOT_COUNT = 64
 MIN_WINDOW_BYTES = 128 << 20  # fewer in flight congest no link, and round trips limit their rate
+MIN_SLOTS_PER_WORKER = 4  # a site sends to 8 workers at a time, so each gets about 32 streams
+# Large uploads leave the rest of the staging memory to those that wait for a compaction or a batch.
+# Otherwise they would fill it, end together, and leave the links idle until it is free again.
+MAX_MEMORY_FRACTION = 0.5
+MIN_LARGE_UPLOAD_COUNT = 32
 MIN_RATE_GAIN = 1.3  # of a doubled window; a smaller one may be noise
 FIRST_PROBE_SECONDS = 2  # of a burst, whose connections must open first
 PROBE_SECONDS = 1.25  # until the ingest rate reflects a new size
 RATE_DECAY = 0.9  # of a size's highest rate, with each probe at that size
-MIN_RATE_FRACTION = 0.4  # of that rate; a lower one shows that the sites or workers have changed
-TRIAL_PROBE_COUNT = 32  # after which a larger size is tried again
+MIN_RATE_FRACTION = 0.4  # of that rate; two lower ones show that the sites or workers have changed
+TRIAL_PROBE_COUNT = 32  # after which the other sizes are measured again
 MAX_SHORT_UPLOAD_SECONDS = 3  # a burst of shorter ones first tries half the size, at little cost
 # A slow or stalled upload frees its slot after twice the mean duration, within these limits.
 MIN_SLOT_SECONDS, MAX_SLOT_SECONDS = 2.0, 16.0
@@ -27,25 +33,41 @@ ARRIVAL_GAP_SECONDS = 0.2  # without a new upload, after which the waiting ones 
 DEADLINE_MARGIN_SECONDS = 30  # in which only a window that is known to fill the links applies
 
 
+class _Slot(NamedTuple):
+    started_at: float
+    size_bytes: int
+    memory_fraction: float
+
+
 class AdmissionWindow:
     """The window of one worker group. Its measurements outlive a round and an assignment."""
 
     def __init__(self) -> None:
         self.is_delaying = False  # the last pass left an upload waiting for a slot
-        self._size = MIN_SLOT_COUNT
-        self._rates: dict[int, float] = {}  # by size, in bytes per second
-        self._slots: dict[PendingUpload, tuple[float, int]] = {}  # the start time and the bytes
+        self._min_size = MIN_SLOT_COUNT
+        self._scale = 1  # of that size, a power of 2
+        self._rates: dict[int, float] = {}  # by scale, in bytes per second
+        self._slots: dict[PendingUpload, _Slot] = {}
+        self._memory_fraction = 0.0  # of all slots
         self._upload_seconds: float = FIRST_PROBE_SECONDS  # the mean, at the last probe
         self._probe_at = math.inf  # until an upload of this burst has waited
         self._probe_count = self._waiting_count = 0
         self._arrived_at = -math.inf
-        self._is_enforced = False
+        self._is_enforced = self._is_rate_low = False
+
+    def set_worker_count(self, worker_count: int) -> None:
+        self._min_size = max(MIN_SLOT_COUNT, MIN_SLOTS_PER_WORKER * worker_count)
 
     def start_pass(
-        self, now: float, seconds_to_deadline: float, rate: float, waiting_count: int
+        self,
+        now: float,
+        seconds_to_deadline: float,
+        rate: float,
+        waiting_count: int,
+        is_blocked: bool = False,  # the last pass left an upload waiting for staging space
     ) -> None:
         """Free the ended slots, and adapt the window to the workers' ingest `rate` in bytes/s."""
-        if not self.is_delaying:
+        if not (self.is_delaying or is_blocked):
             if self._probe_at < math.inf and not self._slots:
                 self._end_burst()
             elif self._probe_at < math.inf:  # the rate of a partly used window says nothing
@@ -57,52 +79,67 @@ class AdmissionWindow:
             self._adapt_size(rate)
         min_start = now - min(max(2 * self._upload_seconds, MIN_SLOT_SECONDS), MAX_SLOT_SECONDS)
         self._slots = {
-            upload: (start, size)
-            for upload, (start, size) in self._slots.items()
-            if upload.state is UpdateState.UPLOADING and start > min_start
+            upload: slot
+            for upload, slot in self._slots.items()
+            if upload.state is UpdateState.UPLOADING and slot.started_at > min_start
         }
+        self._memory_fraction = sum(slot.memory_fraction for slot in self._slots.values())
         if waiting_count > self._waiting_count:
             self._arrived_at = now
         self._waiting_count, self.is_delaying = waiting_count, False
         is_deadline_near = seconds_to_deadline <= DEADLINE_MARGIN_SECONDS
-        self._is_enforced = not is_deadline_near or self._is_sufficient(self._size)
+        self._is_enforced = not is_deadline_near or self._is_sufficient(self._scale)
 
-    def acquire_slot(self, upload: PendingUpload, size_bytes: int, now: float) -> bool:
-        """Return whether `upload` may start."""
+    def acquire_slot(
+        self, upload: PendingUpload, size_bytes: int, now: float, memory_fraction: float = 0
+    ) -> bool:
+        """Return whether `upload` may start. It takes `memory_fraction` of the staging memory."""
+        slot_count = len(self._slots)
+        is_full = slot_count >= self._scale * self._min_size or (
+            slot_count >= self._scale * MIN_LARGE_UPLOAD_COUNT
+            and self._memory_fraction >= self._scale * MAX_MEMORY_FRACTION
+        )
         is_remainder = (
-            self._waiting_count <= MIN_REMAINDER_RATIO * self._size
+            self._waiting_count <= MIN_REMAINDER_RATIO * slot_count
             and now >= self._arrived_at + ARRIVAL_GAP_SECONDS
         )
-        is_exempt = not self._is_enforced or is_remainder or upload.is_urgent
-        is_full = len(self._slots) >= max(self._size, MIN_WINDOW_BYTES / max(size_bytes, 1))
-        if is_full and not is_exempt:
+        is_small = slot_count * size_bytes < MIN_WINDOW_BYTES
+        if is_full and self._is_enforced and not (is_small or is_remainder or upload.is_urgent):
             self.is_delaying = True
             return False
-        self._slots[upload] = now, size_bytes
+        self._slots[upload] = _Slot(now, size_bytes, memory_fraction)
+        self._memory_fraction += memory_fraction
         self._waiting_count -= 1
         return True
 
-    def _is_sufficient(self, size: int) -> bool:
-        """Return whether twice `size` was tried, and gained too little."""
-        doubled_rate = self._rates.get(2 * size, math.inf)
-        return doubled_rate < MIN_RATE_GAIN * self._rates.get(size, 0)
+    def _is_sufficient(self, scale: int) -> bool:
+        """Return whether twice `scale` was tried, and gained too little."""
+        doubled_rate = self._rates.get(2 * scale, math.inf)
+        return doubled_rate < MIN_RATE_GAIN * self._rates.get(scale, 0)
 
     def _adapt_size(self, rate: float) -> None:
-        self._probe_count += 1
-        if self._probe_count % TRIAL_PROBE_COUNT == 0:
-            self._rates = {size: r for size, r in self._rates.items() if size <= self._size}
-        if rate < MIN_RATE_FRACTION * self._rates.get(self._size, 0):
+        was_low, self._is_rate_low = (
+            self._is_rate_low,
+            rate < MIN_RATE_FRACTION * self._rates.get(self._scale, 0),
+        )
+        if self._is_rate_low and not was_low:
+            return  # a stall or a late report
+        if self._is_rate_low:
             self._rates.clear()
-        self._rates[self._size] = max(rate, RATE_DECAY * self._rates.get(self._size, 0))
+        self._rates[self._scale] = max(rate, RATE_DECAY * self._rates.get(self._scale, 0))
+        self._probe_count += 1
         if rate and self._slots:
-            self._upload_seconds = sum(size for _, size in self._slots.values()) / rate
-        if self._is_sufficient(self._size // 2):
-            self._size //= 2
-        elif not self._is_sufficient(self._size):
-            self._size *= 2
+            self._upload_seconds = sum(slot.size_bytes for slot in self._slots.values()) / rate
+        if self._probe_count % TRIAL_PROBE_COUNT == 0:
+            self._rates = {self._scale: self._rates[self._scale]}
+            self._scale = max(self._scale // 2, 1)
+        elif self._is_sufficient(self._scale // 2):
+            self._scale //= 2
+        elif not self._is_sufficient(self._scale):
+            self._scale *= 2
 
     def _end_burst(self) -> None:
         """The smaller size's rate may be that of cold connections, so it is measured again."""
         self._probe_at = math.inf
         if self._upload_seconds < MAX_SHORT_UPLOAD_SECONDS:
-            self._size = max(self._size // 2, MIN_SLOT_COUNT)
+            self._scale = max(self._scale // 2, 1)
