@@ -93,7 +93,7 @@ def test_window_starts_larger_with_many_workers():
     window.start_pass(0, 600, 0, waiting_count=400)
     uploads = (build_upload(f"site-{index}", "report", None) for index in range(400))
 
-    assert sum(window.acquire_slot(upload, 1, 0) for upload in uploads) == 120
+    assert sum(window.acquire_slot(upload, UPLOAD_BYTES, 0) for upload in uploads) == 120
 
 
 @pytest.mark.parametrize(
@@ -124,7 +124,7 @@ def test_window_ignores_one_stall():
 
     for now, rate in [(600, 0), (600.1, 0), (602.1, SERVER_RATE), (603.4, 0)]:
         window.start_pass(now, 600, rate, len(uploads))
-        slot_count = sum(window.acquire_slot(upload, 1, now) for upload in uploads)
+        slot_count = sum(window.acquire_slot(upload, UPLOAD_BYTES, now) for upload in uploads)
 
     assert slot_count <= MIN_SLOT_COUNT
 

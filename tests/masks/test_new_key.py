@@ -96,9 +96,9 @@ def test_retry_does_not_share_the_late_withdrawal_of_a_resumed_update(tmp_path, 
             await is_awaited.wait()
         return await authorize_update(self, update, plan)
 
-    async def record_wait(self):
+    async def record_wait(self, timeout=None):
         is_awaited.set()
-        await wait_until_accepted(self)
+        await wait_until_accepted(self, timeout)
 
     with create_cluster(tmp_path) as cluster:
         directories = [cluster.enroll_site(f"site-{index}") for index in range(4)]
