@@ -163,7 +163,9 @@ def test_encoded_round_fails_only_if_the_lightest_site_is_missing(upload, downlo
         payloads = [table.generate_payload(site.index, 3, chunk) for site in members]
         total = fold_chunk(payloads, weights)
         config, old_values = layout.blocks[chunk.block].config, generate_initial_chunk(chunk)
-        return advance_chunk(config, chunk, old_values, (), total, sum(weights), download).values
+        return advance_chunk(
+            config, chunk, old_values, (), total, sum(weights), Encoding(download)
+        ).values
 
     other_sites = [site for site in SITES if site is not LIGHTEST_SITE]
     assert check_chunks(reference, [aggregate_chunk(c, SITES) for c in layout.chunks]) == []
