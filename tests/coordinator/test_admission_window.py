@@ -129,6 +129,16 @@ def test_window_ignores_one_stall():
     assert slot_count <= MIN_SLOT_COUNT
 
 
+def test_window_does_not_grow_while_only_the_staging_space_delays_uploads():
+    window = AdmissionWindow()
+    uploads = (build_upload(f"site-{index}", "report", None) for index in range(400))
+
+    for now in range(100):
+        window.start_pass(now, 600, 0, waiting_count=400, is_blocked=True)
+
+    assert sum(window.acquire_slot(upload, UPLOAD_BYTES, 100) for upload in uploads) == 64
+
+
 def test_stalled_uploads_lose_their_slots():
     window = AdmissionWindow()
     uploads = [

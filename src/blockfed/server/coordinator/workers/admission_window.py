@@ -118,10 +118,8 @@ class AdmissionWindow:
         return doubled_rate < MIN_RATE_GAIN * self._rates.get(scale, 0)
 
     def _adapt_size(self, rate: float) -> None:
-        was_low, self._is_rate_low = (
-            self._is_rate_low,
-            rate < MIN_RATE_FRACTION * self._rates.get(self._scale, 0),
-        )
+        was_low = self._is_rate_low
+        self._is_rate_low = rate < MIN_RATE_FRACTION * self._rates.get(self._scale, 0)
         if self._is_rate_low and not was_low:
             return  # a stall or a late report
         if self._is_rate_low:
@@ -135,7 +133,7 @@ class AdmissionWindow:
             self._scale = max(self._scale // 2, 1)
         elif self._is_sufficient(self._scale // 2):
             self._scale //= 2
-        elif not self._is_sufficient(self._scale):
+        elif self.is_delaying and not self._is_sufficient(self._scale):
             self._scale *= 2
 
     def _end_burst(self) -> None:
