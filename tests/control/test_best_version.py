@@ -47,6 +47,7 @@ def test_table_and_export_agree_on_the_best_version(cluster, client, tmp_path):
         "2 0.5625 2 40 0.5 (other) best",
         "3 0.4375 2 40 0.375 (other)",
         "4 1 1 10 1 (trainer) few sites",
+        "The mean of the sites.",
     ]
     rows = json.loads(run_command(cluster, "version", "compare", "--json"))
     assert [row["is_best"] for row in rows["loss"] + rows["x"]] == [False] * 6

@@ -17,6 +17,7 @@ from blockfed.protocol.rpc import Empty
 from blockfed.site.client import Client, Submission
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.policy import POLICY_FILE_NAME
+from blockfed.site.privacy.score_histograms import ScoredExamples
 from blockfed.site.private_versions import get_private_path
 from blockfed.testing.history.probe import PRIVATE_BLOCK
 from tests.deterministic.blocking_client import silence_links, simulate_client
@@ -63,6 +64,12 @@ CALLS = {
     "refresh_directory": lambda x, **k: x.client.refresh_directory(**k),
     "reopen_version": lambda x, **k: x.client.reopen_version(x.version_id, **k),
     "report_evaluation": lambda x, **k: x.client.report_evaluation(x.version_id, {"a": 1}, 99, **k),
+    "report_scored_examples": lambda x, **k: x.client.report_scored_examples(
+        x.version_id, ScoredExamples.parse_arguments("b", [0.5] * 30, [0] * 30), **k
+    ),
+    "report_scores": lambda x, **k: x.client.report_scores(
+        x.version_id, "a", [0.5] * 30, [0] * 30, **k
+    ),
     "report_statistics": lambda x, **k: x.client.report_statistics({"text": 99}, **k),
     "resolve_version_name": lambda x, **k: x.client.resolve_version_name("first", **k),
     "start_update": lambda x, **k: x.client.start_update(*x.update, **k),

@@ -83,6 +83,8 @@ def test_tutorial_trains_both_modalities_and_exports_the_model(tmp_path, address
         assert re.findall(r"hospital-(\d) \| 4 ", table) == list(indexes)
     assert hashlib.sha256((tmp_path / "train.py").read_bytes()).hexdigest() in card
     assert "| 0 | 4 | encoder\\_rate | 0.0002 |" in card
+    pooled_aucs = re.findall(r"\| \w+\\_severe \| all \| (\S+) \|", card)
+    assert [float(auc) > 0.9 for auc in pooled_aucs] == [True, True]
     accuracies = re.findall(r"^hospital-4 +(\S+) +(\S+) +359", output, re.MULTILINE)
     exported_accuracies = output.rsplit("exported:")[-1].split()
     assert len(accuracies) == 2

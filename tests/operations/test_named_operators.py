@@ -35,7 +35,7 @@ VIEWER_PATHS = OWN_KEY_PATHS | {
     *("/health", "/metrics", "/v1/usage", "/v1/replica/status", "/v1/relay", "/v1/leader"),
     *("/v1/announcement", "/v1/check/time", "/v1/profile", "/v1/regions", "/v1/round"),
     "/v1/version/names",
-    *(f"/v1/evaluation/{name}" for name in ("get", "sites", "overview")),
+    *(f"/v1/evaluation/{name}" for name in ("get", "sites", "overview", "pooled")),
     *(f"/v1/operator/{name}" for name in ("status", "latest", "record", "actions", "activity")),
     *(f"/v1/operator/{name}" for name in ("agreement", "dashboard", "statistics", "sites/list")),
     "/v1/operator/operators/list",

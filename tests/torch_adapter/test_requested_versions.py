@@ -39,6 +39,7 @@ class Evaluator:
         if version.base_version == self.number:  # the tests share a cluster
             self.values.append(read_values(self.model))
             version.report_evaluation({"auc": 0.5}, 10)
+            version.report_scores("edema", torch.linspace(0, 1, 60), torch.arange(60) >= 30)
 
 
 @pytest.fixture
@@ -105,6 +106,7 @@ def test_job_answers_a_request_once(federation, trained_site, tmp_path, run_loop
         torch.multiprocessing.spawn(start_rank, (run_loop, tmp_path, *arguments), 2)
 
     assert federation.operator.get_evaluation(number, TIMEOUT)["auc"].site_count == 1
+    assert federation.operator.get_evaluation(number, TIMEOUT)["edema.pooled_auc"].site_count == 1
     assert read_next_job(federation, directory, number) == ([[1, 1, 1]] * 2, [])
 
 

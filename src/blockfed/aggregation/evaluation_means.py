@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Collection, Container, Iterable, Iterator, Mapping
 
 from blockfed.aggregation.norm_guard import CountLimit, compute_median, is_count_implausible
+from blockfed.aggregation.pooled_scores import ScorePool
 from blockfed.model.evaluation import (
     MAX_METRICS_PER_VERSION,
     MAX_REPORT_DELAY_ROUNDS,
@@ -20,6 +21,7 @@ from blockfed.model.evaluation import (
     Summaries,
 )
 from blockfed.model.metric_names import is_score_metric
+from blockfed.model.scores import POOLED_SUFFIX, PooledResult
 
 MAX_SCORES = 1.001, 100.1  # as a fraction and in percent, with an allowance for rounding
 MAX_POSSIBLE_COUNT = 10**9  # of one site's examples, unless the other sites count alike
@@ -77,6 +79,31 @@ def _pack_samples(samples: Mapping[str, tuple[float, int]], sites: tuple[str, ..
     return SiteSamples(sites, *packed, codes)
 
 
+def _build_pool(
+    name: str, reports: Collection[EvaluationReport], max_count_ratio: float
+) -> ScorePool:
+    reports = [report for report in reports if name in report.scores]
+    samples, _ = _select_samples(name, reports, max_count_ratio)
+    weights = {site: weight for site, (_, weight) in samples.items()}
+    return ScorePool({report.site: report.scores[name] for report in reports}, weights)
+
+
+def _is_pooled(name: str, reports: Iterable[EvaluationReport]) -> bool:
+    return any(name in report.scores for report in reports)
+
+
+def _summarize_scores(
+    name: str, reports: Collection[EvaluationReport], max_count_ratio: float
+) -> MetricSummary | None:
+    pool = _build_pool(name, reports, max_count_ratio)
+    if (auc := pool.compute_auc()) is None:
+        return None
+    summary = _summarize_metric(name, [r for r in reports if name in r.scores], max_count_ratio, ())
+    return summary.replace(
+        mean=auc, lowest=None, highest=None, is_pooled=True, score_samples=pool.pack_samples()
+    )
+
+
 def _summarize_metric(
     name: str, reports: Collection[EvaluationReport], max_count_ratio: float, sites: tuple[str, ...]
 ) -> MetricSummary:
@@ -95,7 +122,8 @@ def _summarize_metric(
         if r.site in samples and samples[r.site][1] < r.get_example_count(name)
     )
     summary = empty.replace(
-        limited_sites=tuple(sorted(limited_sites)), samples=_pack_samples(samples, sites)
+        limited_sites=tuple(sorted(limited_sites)),
+        samples=_pack_samples(samples, sites) if sites else None,
     )
     return summary.add_values(samples.values())
 
@@ -128,10 +156,43 @@ def summarize_reports(
     names = sorted(groups, key=lambda name: (name != stopping_metric, -len(groups[name]), name))
     sites = {report.site for group in groups.values() for report in group}
     shared_sites = tuple(sorted(map(sys.intern, sites)))
-    return {
-        name: _summarize_metric(name, groups[name], max_count_ratio, shared_sites)
+    summaries = {
+        name: _summarize_scores(name, groups[name], max_count_ratio)
+        if _is_pooled(name, groups[name])
+        else _summarize_metric(name, groups[name], max_count_ratio, shared_sites)
         for name in names[:MAX_METRICS_PER_VERSION]
     }
+    return {name: summary for name, summary in summaries.items() if summary}
+
+
+def _group_included_reports(
+    reports: Iterable[EvaluationReport],
+    revoked_sites: Container[str],
+    exclusions: Collection[ReportExclusion],
+) -> dict[str, list[EvaluationReport]]:
+    return group_by_metric(
+        remove_excluded_values((r for r in reports if r.site not in revoked_sites), exclusions)
+    )
+
+
+def list_pooled_results(
+    reports: Collection[EvaluationReport],
+    max_count_ratio: float,
+    revoked_sites: Container[str],
+    exclusions: Collection[ReportExclusion],
+    specificity: float,
+) -> list[PooledResult]:
+    """Return the results of the `reports` on one version, for the findings with the most sites."""
+    groups = _group_included_reports(reports, revoked_sites, exclusions)
+    names = [name for name, group in groups.items() if _is_pooled(name, group)]
+    names.sort(key=lambda name: (-len(groups[name]), name))
+    return [
+        result
+        for name in sorted(names[:MAX_METRICS_PER_VERSION])
+        for result in _build_pool(name, groups[name], max_count_ratio).list_results(
+            name.removesuffix(POOLED_SUFFIX), specificity
+        )
+    ]
 
 
 def list_site_results(
@@ -142,9 +203,7 @@ def list_site_results(
 ) -> list[SiteResult]:
     """Return every value of the `reports` on one version, by metric and then by site."""
     results = []
-    included = group_by_metric(
-        remove_excluded_values((r for r in reports if r.site not in revoked_sites), exclusions)
-    )
+    included = _group_included_reports(reports, revoked_sites, exclusions)
     for name, group in sorted(group_by_metric(reports).items()):
         samples, outliers = _select_samples(name, included.get(name, ()), max_count_ratio)
         omissions: dict[str, str | None] = {
@@ -156,7 +215,9 @@ def list_site_results(
             SiteResult(
                 site=report.site,
                 metric=name,
-                value=report.metrics[name],
+                value=_build_pool(name, [report], max_count_ratio).compute_auc()
+                if name in report.scores
+                else report.metrics[name],
                 example_count=report.get_example_count(name),
                 omission=omissions[report.site],
             )
@@ -185,7 +246,8 @@ def add_reports(
     """
     reports_by_version = defaultdict(list)
     for report in (*committed_reports, *new_reports):
-        reports_by_version[report.version_number].append(report)
+        if not report.scores:  # a ledger stores no pooled metric, which would delay its commit
+            reports_by_version[report.version_number].append(report)
     summaries = dict(evaluations.summaries)
     for number in list_summarized_versions(new_reports, ledger_number):
         means = summarize_reports(reports_by_version[number], max_count_ratio, revoked_sites)
@@ -196,7 +258,7 @@ def add_reports(
 def extend_summaries(summaries: Summaries, reports: Iterable[EvaluationReport]) -> Summaries:
     """Return `summaries` with further `reports`, for a version whose earlier reports are lost."""
     summaries = dict(summaries)
-    for name, group in group_by_metric(reports).items():
+    for name, group in group_by_metric(r for r in reports if not r.scores).items():
         if name in summaries or len(summaries) < MAX_METRICS_PER_VERSION:
             samples = [(report.metrics[name], report.get_example_count(name)) for report in group]
             summaries[name] = summaries.get(name, MetricSummary()).add_values(samples)

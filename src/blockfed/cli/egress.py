@@ -58,7 +58,10 @@ def _describe_line(line: LogLine) -> str:
         parts[0] += f" of update {destination.update_id} to region {destination.region}"
     if evaluation := record.evaluation:
         parts[0] += f" of version {evaluation.version.number}"
-    if message := declaration or evaluation:
+    if evaluation and evaluation.scores:
+        counts = {name: report.example_count for name, report in evaluation.scores.items()}
+        parts.append(f"examples in histograms of scores: {format_values(counts)}")
+    elif message := declaration or evaluation:
         parts.append(f"examples: {format_values(message.example_counts)}")
         parts.append(f"metrics: {format_values(message.metrics)}")
     if report := record.statistics:

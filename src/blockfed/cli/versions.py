@@ -23,11 +23,13 @@ from blockfed.cli.output import (
     print_table,
     show_transfer,
 )
+from blockfed.cli.results.pooled import print_pooled_results
 from blockfed.cli.results.tables import print_site_results
 from blockfed.errors import ConfigurationError
 from blockfed.model.best_versions import Direction
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, Summaries, format_site_values
 from blockfed.model.schema import format_names
+from blockfed.model.scores import DEFAULT_SPECIFICITY
 from blockfed.model.version import VersionRecord
 from blockfed.operator.evaluations import EvaluationRow
 from blockfed.operator.operator import Operator
@@ -127,11 +129,11 @@ def show_version(
         print_table(("metric", "mean"), ((k, f"{v:.6g}") for k, v in ledger.metrics.items()))
     if evaluation:
         print_table(
-            ("evaluation at the sites", "mean", "sites", "examples", "worst site"),
+            ("evaluation at the sites", "mean of the sites", "sites", "examples", "worst site"),
             (
                 (
                     name,
-                    f"{metric.mean:.6g}",
+                    f"{metric.mean:.6g}" + " (pooled)" * metric.is_pooled,
                     metric.site_count,
                     metric.example_count,
                     format_site_values(metric.list_worst_sites(name)),
@@ -157,12 +159,22 @@ def compare_versions(
     by_site: Annotated[
         bool, typer.Option("--by-site", help="Show each site's values, the worst site first.")
     ] = False,
+    pooled: Annotated[
+        bool, typer.Option("--pooled", help="Show each finding's results over all examples.")
+    ] = False,
+    specificity: Annotated[
+        float | None, typer.Option(help="For --pooled: of the sensitivity. Default: 0.9.")
+    ] = None,
+    plots: Annotated[
+        Path | None,
+        typer.Option(dir_okay=False, help="For --pooled: write the ROC and calibration as SVG."),
+    ] = None,
     versions: Annotated[
         list[str] | None,
         typer.Option(
             "--version",
-            help="For --by-site: a number or a name. Repeatable. Default: the named, requested, "
-            "best and newest versions.",
+            help="For --by-site or --pooled: a number or a name. Repeatable. Default for "
+            "--by-site: the named, requested, best and newest versions.",
         ),
     ] = None,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
@@ -172,10 +184,23 @@ def compare_versions(
     """Show each metric's evaluation at the sites by version, and mark the best version."""
     if direction and not metrics:
         raise ConfigurationError("--direction needs the names of the metrics that it applies to")
-    if versions and not by_site:
-        raise ConfigurationError("--version needs --by-site")
+    if versions and not (by_site or pooled):
+        raise ConfigurationError("--version needs --by-site or --pooled")
+    if pooled and (by_site or direction):
+        raise ConfigurationError("--pooled takes neither --by-site nor --direction")
+    if not pooled and (plots or specificity is not None):
+        raise ConfigurationError("--specificity and --plots need --pooled")
     with Operator(directory) as operator:
         numbers, rows = {resolve_version(operator, x, timeout) or 0 for x in versions or ()}, {}
+        if pooled:
+            specificity = DEFAULT_SPECIFICITY if specificity is None else specificity
+            table = operator.compare_versions(limit, timeout)
+            pooled_results = {
+                number: operator.get_pooled_results(number, specificity, timeout)
+                for number in sorted(numbers or table.summaries)
+            }
+            print_pooled_results(pooled_results, table, metrics, plots, as_json)
+            return
         if not numbers:
             table = operator.compare_versions(limit, timeout)
             rows = {
@@ -192,6 +217,8 @@ def compare_versions(
     for name in rows:
         headers = "version", name, "sites", "examples", "worst site", ""
         print_table(headers, map(_format_evaluation, rows[name]))
+        is_pooled = rows[name][-1].is_pooled
+        console.print("Over all examples; see --pooled." if is_pooled else "The mean of the sites.")
         console.print()
 
 

@@ -44,6 +44,9 @@ class Comparison:
             "fedavg_common_auc": get_common_auc(fedavg_aucs),
             "task_aucs": aucs,
             "fedavg_task_aucs": fedavg_aucs,
+            "pooled_aucs": {
+                k: x.summarize_aucs() for k, x in self.results[-1].pooled_tasks.items()
+            },
             "update_counts": self.count_updates(),
             "elapsed_seconds": round(self.elapsed_seconds, 1),
         }
@@ -62,7 +65,8 @@ class Comparison:
 def compare_methods(federation: Federation) -> Generator[Comparison, None, None]:
     """Yield the comparison after each round."""
     comparison, started_at = Comparison(federation), time.monotonic()
-    results = train_on_cluster(federation, choose_process_count(len(federation.sites)))
+    process_count = choose_process_count(len(federation.sites))
+    results = train_on_cluster(federation, process_count, has_pooled_results=True)
     with ChildProcess[None, TaskAucs]("fedavg") as fedavg, closing(results):
         fedavg.set_handler(partial(_start_fedavg, federation))
         fedavg.send_request(None)

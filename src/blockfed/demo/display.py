@@ -21,6 +21,7 @@ TASK_TITLES = {
     "report": "Report text",
 }
 COLUMN_TITLES = ("Task", "Sites", "Counted in round", "Block-wise AUC", "FedAvg AUC")
+POOLED_TITLES = ("First finding of", "Pooled AUC", "95% interval", "Exact", "Mean of the sites")
 
 
 class TaskRow(NamedTuple):
@@ -48,6 +49,14 @@ def build_task_rows(comparison: Comparison) -> dict[str, TaskRow]:
         )
         for task, title in TASK_TITLES.items()
     }
+
+
+def format_pooled_rows(comparison: Comparison) -> list[list[str]]:
+    """Return the cells below `POOLED_TITLES`. Only the last round has any."""
+    tasks = comparison.results[-1].pooled_tasks
+    return [
+        [title, *tasks[task].format_cells()] for task, title in TASK_TITLES.items() if task in tasks
+    ]
 
 
 def describe_updates(comparison: Comparison) -> str:
@@ -85,4 +94,9 @@ def _render_comparison(comparison: Comparison) -> RenderableType:
         column.justify = "right"
     for row in build_task_rows(comparison).values():
         table.add_row(*row.format_cells(), style="bold" if row.auc - row.fedavg_auc > 0.1 else None)
-    return Group(header, table, describe_updates(comparison), describe_pathology(comparison), "")
+    tables = [table]
+    if pooled_rows := format_pooled_rows(comparison):
+        tables.append(Table(*POOLED_TITLES))
+        for cells in pooled_rows:
+            tables[-1].add_row(*cells)
+    return Group(header, *tables, describe_updates(comparison), describe_pathology(comparison), "")

@@ -1,6 +1,7 @@
 """Model quality on the sites' held-out patients."""
 
 from collections import defaultdict
+from collections.abc import Iterator
 from statistics import fmean
 from typing import Any
 
@@ -34,17 +35,25 @@ def get_common_auc(aucs: TaskAucs) -> float:
     return fmean(auc for task, auc in aucs.items() if task not in PATHOLOGY_TASKS)
 
 
-@torch.no_grad()
-def evaluate_version(trainer: SiteTrainer, shared_tensors: Arrays) -> TaskAucs:
-    """Return each task's AUC: the mean over its outputs and over the test sites that have it."""
-    aucs: dict[str, list[float]] = defaultdict(list)
+def predict_sites(
+    trainer: SiteTrainer, shared_tensors: Arrays
+) -> Iterator[tuple[str, str, torch.Tensor, NDArray[Any]]]:
+    """Yield each test site's name with each of its tasks, the logits and the labels."""
     for site in trainer.federation.sites:
         if (examples := site.test_examples) is not None:
             parameters = _convert_arrays(trainer.get_site_tensors(site, shared_tensors))
             inputs = _convert_arrays(examples.inputs)
-            logits = functional_call(trainer.federation.model, parameters, (inputs,))
+            with torch.no_grad():
+                logits = functional_call(trainer.federation.model, parameters, (inputs,))
             for task, labels in examples.labels.items():
-                aucs[task] += map(compute_auc, logits[task].numpy().T, labels.T)
+                yield site.name, task, logits[task], labels
+
+
+def evaluate_version(trainer: SiteTrainer, shared_tensors: Arrays) -> TaskAucs:
+    """Return each task's AUC: the mean over its outputs and over the test sites that have it."""
+    aucs: dict[str, list[float]] = defaultdict(list)
+    for _, task, logits, labels in predict_sites(trainer, shared_tensors):
+        aucs[task] += map(compute_auc, logits.numpy().T, labels.T)
     return {task: fmean(values) for task, values in aucs.items()}
 
 

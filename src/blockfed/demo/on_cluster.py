@@ -4,7 +4,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Generator, Iterator, Sequence
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 
@@ -18,6 +18,7 @@ from blockfed.demo.continuous_site import select_continuous_sites
 from blockfed.demo.dataset import Arrays, Site
 from blockfed.demo.evaluation import TaskAucs, evaluate_version
 from blockfed.demo.federation import Federation
+from blockfed.demo.pooling import PooledTask, pool_version
 from blockfed.demo.site_host import ROUND_TIMEOUT_SECONDS, RoundPlan, SiteHost
 from blockfed.demo.training import SiteTrainer
 from blockfed.model.ledger import Ledger
@@ -37,17 +38,19 @@ class RoundResult:
     aucs: TaskAucs
     ledger: Ledger
     refusals: dict[int, RefusalReason]  # by site index
+    pooled_tasks: dict[str, PooledTask] = field(default_factory=dict)  # only of the last version
 
 
 def train_on_cluster(
-    federation: Federation, process_count: int
+    federation: Federation, process_count: int, has_pooled_results: bool = False
 ) -> Generator[RoundResult, None, None]:
     """Yield every version from 1 on. The sites run in `process_count` processes."""
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="blockfed-demo-")))
         hosts = [stack.enter_context(HostProcess(f"sites-{i}")) for i in range(process_count)]
         cluster = stack.enter_context(start_cluster(federation, directory))
-        _assign_sites(federation, cluster, hosts)
+        directories = _enroll_sites(cluster, federation.sites)
+        _assign_sites(federation, directories, hosts)
         evaluator = stack.enter_context(Client(cluster.enroll_site("evaluator")))
         trainer = SiteTrainer(federation)
         for number in range(1, federation.schedule.round_count + 1):
@@ -62,9 +65,13 @@ def train_on_cluster(
                 index: reason for host in hosts for index, reason in host.receive_reply().items()
             }
             cluster.close_round(ROUND_TIMEOUT_SECONDS)
-            tensors = evaluator.fetch_version(number, timeout=ROUND_TIMEOUT_SECONDS).tensors
+            version = evaluator.fetch_version(number, timeout=ROUND_TIMEOUT_SECONDS)
+            tensors, pooled_tasks = version.tensors, {}
+            if has_pooled_results and number == federation.schedule.round_count:
+                pooled_tasks = pool_version(trainer, version, directories, cluster.operator)
             ledger = cluster.operator.get_record(number, ROUND_TIMEOUT_SECONDS).ledger
-            yield RoundResult(number, tensors, evaluate_version(trainer, tensors), ledger, refusals)
+            aucs = evaluate_version(trainer, tensors)
+            yield RoundResult(number, tensors, aucs, ledger, refusals, pooled_tasks)
 
 
 @contextmanager
@@ -88,9 +95,8 @@ def start_cluster(federation: Federation, directory: Path) -> Iterator[LocalClus
 
 
 def _assign_sites(
-    federation: Federation, cluster: LocalCluster, hosts: Sequence[HostProcess]
+    federation: Federation, directories: dict[str, Path], hosts: Sequence[HostProcess]
 ) -> None:
-    directories = _enroll_sites(cluster, federation.sites)
     continuous_sites = select_continuous_sites(federation, max_count=len(hosts))
     continuous_indexes = {site.index for site in continuous_sites}
     # Sites with equal modalities train as one stack, so they share a process.

@@ -8,11 +8,14 @@ from pathlib import Path
 from blockfed.demo.comparison import Comparison
 from blockfed.demo.display import (
     COLUMN_TITLES,
+    POOLED_TITLES,
     build_task_rows,
     describe_pathology,
     describe_updates,
+    format_pooled_rows,
 )
 from blockfed.demo.plots import plot_curves
+from blockfed.operator.pooled_results import render_plots
 
 PAGE = """<!doctype html>
 <html lang="en">
@@ -53,6 +56,7 @@ so the sites without slides dilute what the few others have learned.
 <p>"Sites" have data for the task. "Counted in round" are those whose update was in the last round.
 <p>{updates}. A late update started from an older version, and has less weight. A stale one is too
 old to count.
+{pooled_section}
 <h2>Method</h2>
 <p>The patients were generated (seed {seed}), with up to five kinds of data. One site in ten was
 slow or offline. Each task's AUC is the mean over patients that no site trained on, at 14 or more
@@ -67,6 +71,13 @@ model, batches, late sites and server optimizer.
 <p>To protect patients, a block that reads reports is averaged only above a threshold of examples.
 {thresholds}
 </html>
+"""
+POOLED_SECTION = """<h2>Over all patients</h2>
+<p>A mean of the sites' AUCs ignores that their scores differ. So each test site also sent
+histograms of its scores for the first finding of each task, and the cluster pooled them. The exact
+AUC needs every patient's score, which only a demo has.
+<table>{rows}</table>
+<img src="{image}" alt="ROC and calibration curves of each task">
 """
 
 
@@ -85,6 +96,7 @@ def write_report(comparison: Comparison, output_directory: Path) -> Path:
     rows = [_format_row("th", list(COLUMN_TITLES))]
     rows += [_format_row("td", row.format_cells()) for row in task_rows.values()]
     page = PAGE.format(
+        pooled_section=_render_pooled_section(comparison),
         headline=describe_pathology(comparison),
         round_count=len(comparison.results),
         image=_encode_data_url(image_path.read_bytes()),
@@ -100,6 +112,16 @@ def write_report(comparison: Comparison, output_directory: Path) -> Path:
     return page_path
 
 
+def _render_pooled_section(comparison: Comparison) -> str:
+    if not (last := comparison.results[-1]).pooled_tasks:
+        return ""
+    rows = [_format_row("th", list(POOLED_TITLES))]
+    rows += [_format_row("td", cells) for cells in format_pooled_rows(comparison)]
+    plots = render_plots({last.number: [task.result for task in last.pooled_tasks.values()]})
+    image = _encode_data_url(plots.encode(), "svg+xml")
+    return POOLED_SECTION.format(rows="\n".join(rows), image=image)
+
+
 def _describe_thresholds(lowered_thresholds: dict[str, int]) -> str:
     if not lowered_thresholds:
         return ""
@@ -111,8 +133,8 @@ def _describe_thresholds(lowered_thresholds: dict[str, int]) -> str:
     )
 
 
-def _encode_data_url(png: bytes) -> str:
-    return "data:image/png;base64," + base64.b64encode(png).decode()
+def _encode_data_url(image: bytes, subtype: str = "png") -> str:
+    return f"data:image/{subtype};base64," + base64.b64encode(image).decode()
 
 
 def _format_row(tag: str, cells: list[str]) -> str:

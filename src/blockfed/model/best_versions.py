@@ -195,7 +195,10 @@ def select_retained_versions(
 
 def _remove_samples(summaries: Mapping[int, Summaries]) -> dict[int, Summaries]:
     return {
-        number: {name: summary.replace(samples=None) for name, summary in value.items()}
+        number: {
+            name: summary.replace(samples=None, score_samples=None)
+            for name, summary in value.items()
+        }
         for number, value in summaries.items()
     }
 

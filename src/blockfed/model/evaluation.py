@@ -10,6 +10,7 @@ from pydantic import Field
 from blockfed.model.metric_names import list_directions
 from blockfed.model.record import EMPTY_DICT, OMIT_IF_EMPTY, OMIT_IF_NONE, Count, Name, Record
 from blockfed.model.schema import format_names
+from blockfed.model.scores import ScoreReport, ScoreSamples
 
 EVALUATION_WINDOW = 32  # this many of the latest versions accept reports without a request
 # A report can arrive after the next ledger was built, and then waits for the one after it.
@@ -27,6 +28,9 @@ class EvaluationReport(Record):
     metrics: dict[str, float]
     # The counts that replace `example_count`, by metric.
     example_counts: Annotated[dict[str, int], OMIT_IF_EMPTY] = EMPTY_DICT
+    # By the name of a pooled metric. It is also in `metrics`, with the value 0, so that the limits
+    # on names and counts, the revocations and the exclusions apply to it.
+    scores: Annotated[dict[str, ScoreReport], OMIT_IF_EMPTY] = EMPTY_DICT
 
     def get_example_count(self, metric_name: str) -> int:
         return self.example_counts.get(metric_name, self.example_count)
@@ -72,7 +76,7 @@ class SiteResult(Record):
 
     site: str
     metric: str
-    value: float
+    value: float | None  # None: a pooled metric, of which the site alone has no value
     example_count: int
     # Why the mean omits it: "excluded", "revoked", "scale" or "example_count".
     omission: str | None = None
@@ -108,6 +112,9 @@ class MetricSummary(Record):
     lowest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
     highest: Annotated[SiteValue | None, OMIT_IF_NONE] = None
     samples: Annotated[SiteSamples | None, Field(exclude=True)] = None  # only at the leader
+    # `mean` is then the AUC over all examples, and `score_samples` replaces `samples`.
+    is_pooled: Annotated[bool, OMIT_IF_EMPTY] = False
+    score_samples: Annotated[ScoreSamples | None, Field(exclude=True)] = None
 
     def list_worst_sites(self, metric_name: str, direction: str | None = None) -> list[SiteValue]:
         """Return the worst site, or both extremes if the metric's direction is unknown."""

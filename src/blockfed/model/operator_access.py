@@ -23,6 +23,7 @@ READ_PATHS = frozenset(
         *("/health", "/metrics", "/v1/usage", "/v1/replica/status", "/v1/masks/limits"),
         *("/v1/profile", "/v1/regions", "/v1/round", "/v1/version/names"),
         *("/v1/evaluation/get", "/v1/evaluation/sites", "/v1/evaluation/overview"),
+        "/v1/evaluation/pooled",
         *("/v1/operator/status", "/v1/operator/latest", "/v1/operator/record"),
         *("/v1/operator/actions", "/v1/operator/activity", "/v1/operator/agreement"),
         *("/v1/operator/dashboard", "/v1/operator/statistics", "/v1/operator/sites/list"),

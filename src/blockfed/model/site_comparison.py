@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from blockfed.model.evaluation import MAX_REPORT_DELAY_ROUNDS, MetricSummary
+from blockfed.model.scores import ScoreSamples
 
 
 class VersionComparer:
@@ -17,6 +18,7 @@ class VersionComparer:
     sites that evaluated both, and also if each absent site that evaluated a later version counts
     with the better of its next value and its previous one. The latter counts up to the version's
     mean, since the site's results may have collapsed meanwhile. Without `samples`, means decide.
+    A pooled AUC has no term for each site, so it is only pooled again over the common sites.
     """
 
     def __init__(self, series: Mapping[int, MetricSummary], sign: int) -> None:
@@ -53,7 +55,9 @@ class VersionComparer:
             return self._sign * (self._series[new_number].mean - self._series[old_number].mean)
         return gain
 
-    def _compute_site_mask(self, number: int) -> bytes:
+    def _compute_site_mask(self, number: int) -> object:
+        if scores := self._series[number].score_samples:
+            return set(scores.sites)
         return np.isnan(self._values[self._rows[number]]).tobytes() if number in self._rows else b""
 
     def _find_last_improvement(self, numbers: Iterable[int]) -> int:
@@ -80,6 +84,10 @@ class VersionComparer:
     def _compute_common_gain(self, new_number: int, old_number: int) -> float | None:
         """Return None if the means decide, because the weights are equal or no site is common."""
         key = new_number, old_number
+        new_scores, old_scores = (self._series[number].score_samples for number in key)
+        if key not in self._gains and new_scores and old_scores:
+            gain = _compute_pooled_gain(new_scores, old_scores)
+            self._gains[key] = gain and self._sign * gain
         if key not in self._gains and new_number in self._rows and old_number in self._rows:
             new, old = self._rows[new_number], self._rows[old_number]
             differences = self._values[new] - self._values[old]
@@ -112,6 +120,14 @@ class VersionComparer:
 def _list_columns(site_lists: tuple[tuple[str, ...], ...]) -> tuple[list[NDArray[Any]], int]:
     indexes = {site: index for index, site in enumerate(sorted(set().union(*site_lists)))}
     return [np.array([indexes[site] for site in sites]) for sites in site_lists], len(indexes)
+
+
+def _compute_pooled_gain(new: ScoreSamples, old: ScoreSamples) -> float | None:
+    """Return None if both have the same sites, or if the common ones lack a class."""
+    if (new_sites := set(new.sites)) == (old_sites := set(old.sites)):
+        return None
+    new_auc, old_auc = (samples.compute_auc(new_sites & old_sites) for samples in (new, old))
+    return None if new_auc is None or old_auc is None else new_auc - old_auc
 
 
 def _compute_mean(values: NDArray[Any], weights: NDArray[Any]) -> float:

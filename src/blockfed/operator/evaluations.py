@@ -38,6 +38,7 @@ class EvaluationRow:
     worst_sites: tuple[SiteValue, ...] = ()  # both extremes if the direction is unknown
     has_other_sites: bool = False  # its mean exceeds the best version's only for that reason
     limited_sites: tuple[str, ...] = ()  # whose weight is below their example count
+    is_pooled: bool = False  # `mean` is the AUC over all examples
 
     def format_marks(self) -> str:
         omissions = format_omissions(
@@ -87,7 +88,11 @@ class EvaluationTable:
         return [
             EvaluationRow(
                 version_number=number,
-                **{k: v for k, v in summary if k not in ("lowest", "highest", "samples")},
+                **{
+                    k: v
+                    for k, v in summary
+                    if k not in ("lowest", "highest", "samples", "score_samples")
+                },
                 worst_sites=tuple(summary.list_worst_sites(metric_name, direction)),
                 is_comparable=number in comparable or number in self.discarded_versions,
                 is_retained=number in self.retained_versions,

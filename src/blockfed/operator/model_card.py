@@ -1,5 +1,6 @@
 """A version's model card: its identity, evaluation, lineage and contributors."""
 
+import base64
 import json
 import re
 from collections import Counter, defaultdict
@@ -11,10 +12,17 @@ from pydantic import JsonValue
 
 from blockfed.model.evaluation import Summaries, format_site_values
 from blockfed.model.manifest import BlockEntry
+from blockfed.model.scores import PooledResult
 from blockfed.model.version import VersionRecord
 from blockfed.operator.audit import list_actions
 from blockfed.operator.code import RolloutGroup, fetch_site_code, group_rollout
 from blockfed.operator.lineage import list_counted_updates, list_untrained_blocks, walk_lineage
+from blockfed.operator.pooled_results import (
+    RESULT_HEADERS,
+    describe_method,
+    format_result,
+    render_plots,
+)
 from blockfed.operator.session import OperatorSession
 from blockfed.protocol.code.records import PUBLISH_COMMAND
 
@@ -86,6 +94,7 @@ class ModelCard:
     scripts: list[ScriptSummary] = field(default_factory=list)
     rollout: list[RolloutGroup] = field(default_factory=list)  # when the card was written
     excluded_report_counts: dict[str, int] = field(default_factory=dict)  # by metric
+    pooled_results: list[PooledResult] = field(default_factory=list)
 
     def render_markdown(self) -> str:
         created = f"{datetime.fromtimestamp(self.created_at, UTC):%F %T} UTC"
@@ -99,13 +108,18 @@ class ModelCard:
                 format_site_values(m.list_worst_sites(name)),
             )
             for name, m in self.evaluation.items()
+            if not m.is_pooled
         ]
         parts = [
             f"# {_escape_text(self.federation)}, version {self.number}",
             _render_table(("Version", "Names", "Created", "Digest"), [identity]),
             "## Evaluation",
-            "Each mean is weighted by the examples that the sites reported.",
-            _render_table(("Metric", "Mean", "Sites", "Examples", "Worst site"), metrics),
+            *self._render_pooled_results(),
+            "Each mean of the sites' own figures is weighted by the examples that they reported. "
+            "A mean of AUCs is not the AUC over all examples, which can be much lower.",
+            _render_table(
+                ("Metric", "Mean of the sites", "Sites", "Examples", "Worst site"), metrics
+            ),
             "## Lineage",
             "The values descend from these versions. Rollbacks discarded any others.",
             _render_table(("From", "To", "Restores"), map(astuple, self.lineage)),
@@ -179,6 +193,18 @@ class ModelCard:
                 parts.append(f"### Contributors to {_escape_text(name)}")
                 parts.append(_render_table(("Site", "Updates", "Examples"), cells))
         return "\n\n".join(parts) + "\n"
+
+    def _render_pooled_results(self) -> list[str]:
+        if not (results := self.pooled_results):
+            return []
+        rows = ((x.finding, *format_result(x)) for x in results)
+        image = base64.b64encode(render_plots({self.number: results}).encode()).decode()
+        return [
+            "These results are over the examples of all sites together.",
+            _render_table(("Finding", *(x[0].upper() + x[1:] for x in RESULT_HEADERS)), rows),
+            describe_method(results),
+            f"![ROC and calibration](data:image/svg+xml;base64,{image})",
+        ]
 
     def _render_rollout(self) -> list[str]:
         if not self.rollout:
@@ -274,6 +300,7 @@ def build_model_card(
             name: summary if has_site_names else summary.remove_site_names()
             for name, summary in operator.get_evaluation(number, timeout).items()
         },
+        pooled_results=operator.get_pooled_results(number, timeout=timeout),
         lineage=ranges[::-1],
         blocks={name: summarize_block(name, e) for name, e in newest.manifest.blocks.items()},
         hyperparameters=value_ranges[::-1],

@@ -11,6 +11,7 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.schema import TensorKind
 from blockfed.operator.model_card import ModelCard
 from blockfed.operator.operator import Operator
+from blockfed.operator.pooled_results import render_plots
 from blockfed.protocol.versioning import RELEASE
 from blockfed.security.signed_release import ReleaseIdentity, SignedRelease, sign_release
 from blockfed.storage.files import create_directory, sync_directory, write_file_durably
@@ -53,6 +54,8 @@ def write_release(
     }
     files = {name: to_json(value, indent=2) + b"\n" for name, value in documents.items()}
     files["model-card.md"] = card.render_markdown().encode()
+    if card.pooled_results:
+        files["plots.svg"] = render_plots({card.number: card.pooled_results}).encode()
     identity = ReleaseIdentity(
         federation=card.federation,
         study=operator.study_name,

@@ -19,11 +19,17 @@ from blockfed.errors import ConfigurationError
 from blockfed.model.evaluation import SiteResult, Summaries
 from blockfed.model.layout import Layout
 from blockfed.model.record import Digest
+from blockfed.model.scores import DEFAULT_SPECIFICITY, PooledResult
 from blockfed.model.version import VersionRecord
 from blockfed.protocol import membership, operators
 from blockfed.protocol.control import SET_PAUSED
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION, GET_SITE_RESULTS
+from blockfed.protocol.evaluation import (
+    GET_EVALUATION,
+    GET_POOLED_RESULTS,
+    GET_SITE_RESULTS,
+    PoolingRequest,
+)
 from blockfed.protocol.membership import SiteName, SiteState
 from blockfed.protocol.operators import (
     ClusterStatus,
@@ -31,6 +37,7 @@ from blockfed.protocol.operators import (
 )
 from blockfed.protocol.rpc import Address, Call, Empty, Network, Reply, Request
 from blockfed.protocol.studies.catalog import LIST_STUDIES, Study, StudyList
+from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.security.authority import AUTHORITY_DIRECTORY_NAME, CertificateAuthority
 from blockfed.storage.records import read_record
 from blockfed.transport.download import ChunkDownloader, StoreChunk
@@ -167,6 +174,17 @@ class OperatorSession(VersionReader):
     def get_site_results(self, number: int, timeout: float | None = None) -> list[SiteResult]:
         """Return each site's value of each metric for a version, also those that no mean has."""
         return list(self.call(GET_SITE_RESULTS, VersionNumber(number=number), timeout).results)
+
+    def get_pooled_results(
+        self, number: int, specificity: float = DEFAULT_SPECIFICITY, timeout: float | None = None
+    ) -> list[PooledResult]:
+        """Return each finding's result over all examples of a version, and by subgroup."""
+        if not 0 < specificity < 1:
+            raise ConfigurationError(f"specificity must be between 0 and 1; got {specificity}")
+        if not supports_feature(self.get_status(timeout).feature_level, Feature.POOLED_SCORES):
+            return []
+        request = PoolingRequest(number=number, specificity=specificity)
+        return list(self.call(GET_POOLED_RESULTS, request, timeout).results)
 
     def get_registry(self, timeout: float | None = None) -> membership.Registry:
         """Return the invited, enrolled and revoked sites, and the model's modalities."""

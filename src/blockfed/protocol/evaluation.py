@@ -13,7 +13,8 @@ from blockfed.model.evaluation import (
     Summaries,
 )
 from blockfed.model.manifest import VersionId
-from blockfed.model.record import Name, PositiveCount, Record
+from blockfed.model.record import EMPTY_DICT, OMIT_IF_EMPTY, Name, PositiveCount, Record
+from blockfed.model.scores import DEFAULT_SPECIFICITY, FindingName, PooledResult, ScoreReport
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Call, Empty, Role
 from blockfed.protocol.sites import MAX_EXAMPLE_COUNT, Label, Refusal
@@ -25,13 +26,17 @@ class EvaluationRequest(Record):
     """Idempotent: each metric of a site and a version counts once."""
 
     version: VersionId
-    metrics: Annotated[
-        dict[Label, FiniteFloat], Field(min_length=1, max_length=MAX_METRICS_PER_SITE)
-    ]
+    metrics: Annotated[dict[Label, FiniteFloat], Field(max_length=MAX_METRICS_PER_SITE)]
     example_counts: Annotated[dict[Label, ExampleCount], Field(max_length=MAX_METRICS_PER_SITE)]
+    # In place of `metrics`.
+    scores: Annotated[dict[FindingName, ScoreReport], Field(max_length=1), OMIT_IF_EMPTY] = (
+        EMPTY_DICT
+    )
 
     @model_validator(mode="after")
     def validate_names(self) -> Self:
+        if bool(self.metrics) == bool(self.scores):
+            raise ValueError("metrics must have at least 1 item, unless scores replaces it")
         if names := sorted(self.metrics.keys() - self.example_counts.keys()):
             raise ValueError(f"the metrics {names} have no example count")
         return self
@@ -47,6 +52,14 @@ class EvaluationSummary(Record):
 
 class SiteResults(Record):
     results: tuple[SiteResult, ...]
+
+
+class PoolingRequest(VersionNumber):
+    specificity: Annotated[float, Field(gt=0, lt=1)] = DEFAULT_SPECIFICITY
+
+
+class PooledResults(Record):
+    results: tuple[PooledResult, ...]  # by finding; each one's subgroups follow its total
 
 
 class EvaluationOrder(VersionNumber):
@@ -72,6 +85,9 @@ GET_EVALUATION = Call(
 )
 #
 GET_SITE_RESULTS = Call("/v1/evaluation/sites", {Role.OPERATOR}, VersionNumber, SiteResults)
+GET_POOLED_RESULTS = Call(
+    "/v1/evaluation/pooled", {Role.OPERATOR, Role.REPLICA}, PoolingRequest, PooledResults
+)
 REQUEST_EVALUATION = Call("/v1/evaluation/request", {Role.OPERATOR}, EvaluationOrder, Empty)
 SET_EXCLUDED = Call("/v1/evaluation/exclude", {Role.OPERATOR}, ExclusionChange, Empty)
 GET_EVALUATION_OVERVIEW = Call(

@@ -34,6 +34,7 @@ class Feature(Enum):
     TRAFFIC_REPORTS = (6, "the record of timing and traffic")
     DELEGATED_UPLOADS = (6, "an upload to a few workers")
     HOME_WORKERS = (6, "a site's calls through its home worker")
+    POOLED_SCORES = (6, "a report of scores")
     STUDIES = (6, "a further study")
     LATE_RESIDUALS = (6, "the copy of ternary residuals after the commit")
 

@@ -25,16 +25,20 @@ from blockfed.model.evaluation import RequestedEvaluation
 from blockfed.model.layout import Layout
 from blockfed.model.manifest import VersionId
 from blockfed.model.schema import Schema
+from blockfed.model.scores import ScoreReport
+from blockfed.protocol.errors import RefusalReason, UpdateRefusedError
 from blockfed.protocol.sites import Outcome
 from blockfed.protocol.statistics import StatisticsReport
 from blockfed.site.evaluation import (
     build_evaluation_request,
+    build_score_request,
     list_unanswered_requests,
     record_answer,
 )
 from blockfed.site.exit_hook import exit_handlers, has_last_hook_run
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.policy import check_participation
+from blockfed.site.privacy.score_histograms import ScoredExamples
 from blockfed.site.private_versions import SiteReader
 from blockfed.site.rounds import RoundInfo, fetch_round_info
 from blockfed.site.site import Site
@@ -407,6 +411,50 @@ class Client(SiteReader):
         version_id = version if isinstance(version, VersionId) else version.id
         request = build_evaluation_request(version_id, metrics, example_count)
         self.run_coroutine(self._site.report_evaluation(request), timeout)
+
+    def report_scores(
+        self,
+        version: Version | VersionId,
+        name: str,
+        scores: Any,
+        labels: Any,
+        *,
+        subgroups: Any = None,
+        timeout: float | None = None,
+    ) -> ScoreReport:
+        """Send histograms of the finding `name` for `version compare --pooled`, and return them.
+
+        Each example has a score from 0 to 1, a label of 0 or 1, and optionally a subgroup's name.
+        Raises `PolicyError`, or `UpdateRefusedError` if the version is too old or already has other
+        histograms of the finding. Those then stay, and the new ones are not sent.
+        """
+        examples = ScoredExamples.parse_arguments(name, scores, labels, subgroups)
+        return self.report_scored_examples(version, examples, timeout=timeout)
+
+    def report_scored_examples(
+        self,
+        version: Version | VersionId,
+        examples: ScoredExamples,
+        *,
+        timeout: float | None = None,
+    ) -> ScoreReport:
+        """Like `report_scores`, for a caller that validates its arguments before it can wait."""
+        version_id = version if isinstance(version, VersionId) else version.id
+
+        async def send_report() -> ScoreReport:
+            request, is_unchanged = await asyncio.to_thread(
+                build_score_request, self.directory, version_id, examples
+            )
+            await self._site.report_evaluation(request)  # the first attempt may not have arrived
+            if not is_unchanged:
+                detail = (
+                    f"this site has already reported other scores of {examples.finding!r} for "
+                    f"version {version_id.number}, which stay; the new ones were not sent"
+                )
+                raise UpdateRefusedError(RefusalReason.DUPLICATE_UPDATE, detail)
+            return request.scores[examples.finding]
+
+        return self.run_coroutine(send_report(), timeout)
 
     def list_evaluation_requests(self, timeout: float | None = None) -> list[RequestedEvaluation]:
         """Return the operator's open requests that this site has not answered.

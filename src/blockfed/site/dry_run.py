@@ -11,13 +11,16 @@ from blockfed.client.version_cache import Version, VersionCache
 from blockfed.errors import ConfigurationError
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import Record
+from blockfed.model.scores import ScoreReport
 from blockfed.protocol.errors import UpdateRefusedError
 from blockfed.protocol.sites import Declaration, select_refusal
+from blockfed.site.evaluation import build_score_request
 from blockfed.site.highest_version import read_highest_version
 from blockfed.site.pinned_profile import read_pinned_profile
 from blockfed.site.privacy.budget import BudgetLedger
 from blockfed.site.privacy.masking import check_masking_mode
 from blockfed.site.privacy.policy import read_policy
+from blockfed.site.privacy.score_histograms import ScoredExamples
 from blockfed.site.privacy.threshold_consent import OmissionLog
 from blockfed.site.submission.egress import EgressGuard, compute_payload_digest
 from blockfed.site.submission.outbox import Outbox
@@ -165,6 +168,21 @@ class DryRun:
             payload_bytes=sum(sizes.values()),
             payload_digest=None if profile.is_masked else compute_payload_digest(record.checksums),
         )
+
+    def preview_scores(
+        self,
+        version: Version | VersionId,
+        name: str,
+        scores: Any,
+        labels: Any,
+        *,
+        subgroups: Any = None,
+    ) -> ScoreReport:
+        """Return what `Client.report_scores` would send, and raise what the policy would."""
+        examples = ScoredExamples.parse_arguments(name, scores, labels, subgroups)
+        version_id = version if isinstance(version, VersionId) else version.id
+        request, _ = build_score_request(self.directory, version_id, examples, is_preview=True)
+        return EgressGuard(self.directory).check_evaluation(request).scores[name]
 
     def _create_cache_error(self, missing: str) -> ConfigurationError:
         return ConfigurationError(

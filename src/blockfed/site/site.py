@@ -10,7 +10,7 @@ from typing import Any
 
 from numpy.typing import NDArray
 
-from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError
+from blockfed.client.fetch import Profile, VersionFetcher, VersionUnavailableError, fetch_profile
 from blockfed.client.frozen_base import FrozenBaseReader
 from blockfed.client.progress import ProgressCallback
 from blockfed.client.site_directory import SiteDirectory
@@ -31,6 +31,7 @@ from blockfed.protocol.sites import (
     SubmitRequest,
     select_refusal,
 )
+from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.site.attestation import read_attestation
 from blockfed.site.highest_version import read_highest_version, record_version
 from blockfed.site.pinned_profile import fetch_pinned_profile, pin_profile, read_pinned_profile
@@ -77,6 +78,7 @@ class Site:
         leader.on_pause_state = PauseLog().record_state
         self._on_layout = on_layout
         self._outbox = Outbox(directory / "outbox")
+        self._accepts_scores = False  # True once the feature level is known to allow them
         self._egress = EgressGuard(directory)
         self.omission_log = OmissionLog(directory)
         with contextlib.suppress(OSError):  # the default also applies without the file
@@ -368,6 +370,12 @@ class Site:
             del task  # its error's traceback would keep the caller's tensors in a cycle
 
     async def report_evaluation(self, request: EvaluationRequest) -> None:
+        if request.scores and not self._accepts_scores:
+            level = (await fetch_profile(self._leader)).feature_level
+            self._accepts_scores = supports_feature(level, Feature.POOLED_SCORES)
+            if not self._accepts_scores:  # a refusal, so that a loop continues
+                detail = f"the servers are at feature level {level}, and accept no scores yet"
+                raise UpdateRefusedError(RefusalReason.SCHEMA_MISMATCH, detail)
         request = await asyncio.to_thread(self._egress.authorize_evaluation, request)
 
         async def check_request(request: EvaluationRequest) -> EvaluationRequest:

@@ -43,7 +43,8 @@ def print_site_results(
         # Values of different versions are not comparable.
         number = max(numbers, key=lambda n: (sum(n in row for row in table.values()), n))
         scores = {
-            s: sign * row[number].value if number in row else math.inf for s, row in table.items()
+            site: math.inf if (x := row.get(number)) is None or x.value is None else sign * x.value
+            for site, row in table.items()
         }
         print_table(
             (name, *(f"version {number}" for number in numbers), "examples"),
@@ -59,4 +60,5 @@ def print_site_results(
 def _format_result(result: SiteResult | None) -> str:
     if result is None:
         return ""
-    return f"{result.value:.4g}" + (f" (omitted: {result.omission})" if result.omission else "")
+    value = "no AUC of its own" if result.value is None else f"{result.value:.4g}"
+    return value + (f" (omitted: {result.omission})" if result.omission else "")

@@ -161,6 +161,7 @@ class Coordinator:
         self.add_route(router, PERSIST_UPDATE, api.persistence.persist_update)
         self.add_route(router, evaluation.REPORT_EVALUATION, api.evaluation.report_evaluation)
         self.add_route(router, evaluation.GET_EVALUATION, api.evaluation.get_evaluation)
+        self.add_route(router, evaluation.GET_POOLED_RESULTS, api.evaluation.get_pooled_results)
         self.add_route(router, evaluation.GET_SITE_RESULTS, api.evaluation.get_site_results)
         self.add_route(router, evaluation.GET_EVALUATION_OVERVIEW, api.evaluation.get_overview)
         self.add_route(router, evaluation.REQUEST_EVALUATION, api.evaluation.request_evaluation)

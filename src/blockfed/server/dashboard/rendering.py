@@ -12,6 +12,8 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from blockfed.model.best_versions import Selections
 from blockfed.model.evaluation import Summaries, format_site_values
 from blockfed.model.rollbacks import RollbackIndex
+from blockfed.model.scores import PooledResult
+from blockfed.operator import pooled_results
 from blockfed.protocol.activity import DashboardView, SiteActivities, SiteFilter
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.monitoring import RoundTiming
@@ -59,6 +61,7 @@ class Overview:
         selections: Selections | None = None,
         unread_ledger_count: int = 0,
         timing: RoundTiming | None = None,
+        pooled: Mapping[int, Sequence[PooledResult]] = {},  # by version
     ) -> None:
         latest_number = status.latest.number
         rounds = [item for item in summaries if item.is_round and item.number <= latest_number]
@@ -86,6 +89,7 @@ class Overview:
             "bundle_digest": codes[0].current_digest if codes else None,
             "code_counts": Counter(code.describe_state() for code in codes),
             "results": results,
+            "pooled": pooled,
             "latest": summaries[-1] if summaries else None,
             "timing": timing,
             "unread_ledger_count": unread_ledger_count,
@@ -150,3 +154,4 @@ _environment.filters.update(duration=format_duration, bit_rate=format_bit_rate, 
 _environment.filters.update(difference=format_difference, site_values=format_site_values, zip=zip)
 _environment.filters["json"] = partial(json.dumps, ensure_ascii=False)
 _environment.globals["NEEDS_ATTENTION"] = NEEDS_ATTENTION
+_environment.globals["pooled_results"] = pooled_results

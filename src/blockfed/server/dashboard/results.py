@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import NamedTuple
 
-from blockfed.model.best_versions import Selections
+from blockfed.model.best_versions import Selections, group_by_metric, select_comparable
 from blockfed.model.evaluation import Summaries
 from blockfed.model.rollbacks import RollbackIndex
 from blockfed.operator.evaluations import EvaluationRow, EvaluationTable
@@ -74,3 +74,9 @@ def build_results(
         current = next((r for r in rows[::-1] if r.is_comparable and not r.is_discarded), None)
         results[name] = MetricResults(rows, current)
     return results
+
+
+def select_pooled_version(summaries: Mapping[int, Summaries]) -> int | None:
+    """Return the newest version that enough sites have evaluated in a pooled metric."""
+    pooled = {n: {k: v for k, v in x.items() if v.is_pooled} for n, x in summaries.items()}
+    return max((max(select_comparable(x)) for x in group_by_metric(pooled).values()), default=None)

@@ -8,9 +8,16 @@ from functools import partial
 from blockfed.concurrency import get_monotonic_time
 from blockfed.model.evaluation import Summaries
 from blockfed.model.layout import Layout
+from blockfed.model.scores import PooledResult
 from blockfed.protocol.activity import GET_DASHBOARD, GET_SITE_ACTIVITY, DashboardView, SiteFilter
 from blockfed.protocol.errors import RequestError
-from blockfed.protocol.evaluation import GET_EVALUATION, GET_EVALUATION_OVERVIEW
+from blockfed.protocol.evaluation import (
+    GET_EVALUATION,
+    GET_EVALUATION_OVERVIEW,
+    GET_POOLED_RESULTS,
+    EvaluationOverview,
+    PoolingRequest,
+)
 from blockfed.protocol.membership import SiteState
 from blockfed.protocol.monitoring import GET_TIMING, TimingRequest
 from blockfed.protocol.operators import GET_STATUS, VersionNumber
@@ -18,7 +25,7 @@ from blockfed.protocol.rpc import Address, Call, Empty, Network, Peer, Reply, Re
 from blockfed.protocol.versioning import Feature, supports_feature
 from blockfed.server.coordinator.replica_status import get_replica_statuses
 from blockfed.server.dashboard.rendering import Overview, render_outage
-from blockfed.server.dashboard.results import OldResultCache
+from blockfed.server.dashboard.results import OldResultCache, select_pooled_version
 from blockfed.server.dashboard.sampling import EvaluationSampler, VersionSampler
 from blockfed.server.replica.service import Replica
 
@@ -40,6 +47,8 @@ class DashboardService:
         self._old_results = OldResultCache()
         self._overview: Overview | None = None
         self._expires_at = 0.0
+        self._pooled_key: object = None  # the version and the summaries of `_pooled_results`
+        self._pooled_results: dict[int, Sequence[PooledResult]] = {}
 
     async def get_dashboard(self, _peer: Peer, site_filter: SiteFilter) -> DashboardView:
         try:
@@ -73,9 +82,20 @@ class DashboardService:
                 overview.selections,
                 self._evaluation_sampler.unread_count,
                 timing,
+                await self._fetch_pooled_results(overview),
             )
             self._expires_at = get_monotonic_time() + CACHE_SECONDS_PER_SITE * len(activities.sites)
         return self._overview
+
+    async def _fetch_pooled_results(
+        self, overview: EvaluationOverview
+    ) -> dict[int, Sequence[PooledResult]]:
+        if (number := select_pooled_version(overview.summaries)) is None:
+            return {}
+        if (key := (number, overview.summaries[number])) != self._pooled_key:
+            reply = await self._call_leader(GET_POOLED_RESULTS, PoolingRequest(number=number))
+            self._pooled_key, self._pooled_results = key, {number: reply.results}
+        return self._pooled_results
 
     async def _fetch_summaries(self, leader: str, number: int) -> Summaries:
         request, timeout = VersionNumber(number=number), LEADER_TIMEOUT_SECONDS

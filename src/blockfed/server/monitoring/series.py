@@ -84,7 +84,9 @@ class SeriesReader:
             scalars |= {(update.site, f"metrics/{k}"): v for k, v in update.metrics.items()}
         for report in ledger.evaluations.reports:
             self._evaluated_numbers.add(number := report.version_number)
-            for name, value in report.metrics.items() if self._by_site else ():
+            for name, value in (
+                report.metrics.items() if self._by_site and not report.scores else ()
+            ):
                 self._new_values[report.site, f"evaluation/{name}"][number] = value
         return [Point(*key, manifest.number, x, manifest.created_at) for key, x in scalars.items()]
 
@@ -114,7 +116,8 @@ class SeriesReader:
     def _read_site_results(self, number: int) -> None:
         try:
             for result in self._operator.get_site_results(number, self._timeout):
-                self._new_values[result.site, f"evaluation/{result.metric}"][number] = result.value
+                if (value := result.value) is not None:
+                    self._new_values[result.site, f"evaluation/{result.metric}"][number] = value
         except RequestError as error:
             if error.code is not ErrorCode.NOT_FOUND:  # `find_record` has warned of the lost ledger
                 raise

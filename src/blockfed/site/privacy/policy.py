@@ -28,6 +28,7 @@ from blockfed.model.record import (
     describe_validation_error,
 )
 from blockfed.model.schema import TensorKind, format_names
+from blockfed.model.scores import ScoreReport
 from blockfed.protocol.code.records import SignerKey
 from blockfed.protocol.masks import Envelope
 from blockfed.protocol.regions import RegionNames
@@ -50,7 +51,7 @@ TelemetryName = Literal["duty_cycle", "link_rate", "privacy_budget", "script_dig
 EGRESS_STATEMENT = (
     "What leaves a hospital: for each shared block that it trained, the change of the parameters "
     "and the values of the buffers; its counts of examples and steps; the metrics, and the "
-    "statistics of its data, that it reports; "
+    "statistics of its data and histograms of scores, that it reports; "
     "its duty cycle, link rate and any privacy budget; the SHA-256 digest of its training script "
     "or bundle, and whether it can run the current bundle; "
     "the class name of an exception that ends a job, never its message; and its name, public key "
@@ -74,7 +75,7 @@ DEFAULT_POLICY = """\
 # The features whose statistics this site sends for the data check. The default is all.
 # allowed_statistics = ["age", "diagnosis"]
 
-# Those statistics show no group of fewer examples. The default is 11.
+# Those statistics and the scores' histograms show no group of fewer examples. The default is 11.
 # min_cell_count = 20
 
 # The figures that this site sends for the operator's monitoring. The default is all of them.
@@ -299,6 +300,18 @@ class PolicyFile:
             self.refuse_egress(
                 f"the metrics {names} are not allowed", "Omit them, or add them to allowed_metrics"
             )
+
+    def check_scores(self, reports: Mapping[str, ScoreReport]) -> None:
+        self.check_metrics(reports)
+        minimum, multiple = self.policy.get_min_cell_count(), self.policy.round_counts_to
+        for name, report in reports.items():
+            if report.min_cell_count < minimum or report.min_cell_count % multiple:
+                self.refuse_egress(
+                    f"this version's histograms of {name!r} count in steps of "
+                    f"{report.min_cell_count}, and cannot change",
+                    "Report the next version, or restore min_cell_count and round_counts_to",
+                    TooFewExamplesError,
+                )
 
     def check_statistics(self, feature_names: Collection[str]) -> None:
         if feature_names and self.policy.differential_privacy:

@@ -174,6 +174,7 @@ class EgressGuard:
         policy_file.check_study()
         policy_file.check_metrics(request.metrics)
         policy_file.check_counts(request.example_counts)
+        policy_file.check_scores(request.scores)
         return request
 
     def log_statistics(self, policy_file: PolicyFile, report: StatisticsReport) -> None:

@@ -18,6 +18,7 @@ from blockfed.errors import BlockfedError
 from blockfed.model.evaluation import RequestedEvaluation
 from blockfed.site.evaluation_requests import SKIP_MESSAGE, RequestQueue
 from blockfed.site.privacy.policy import PolicyError
+from blockfed.site.privacy.score_histograms import ScoredExamples
 from blockfed.site.private_versions import get_private_path
 from blockfed.storage.files import create_directory
 from blockfed.torch.boundaries.storage import save_tensors
@@ -37,6 +38,7 @@ class RequestedVersion:
     def __init__(self, base_version: int) -> None:
         self.base_version = base_version
         self._reports: list[tuple[dict[str, float], Any]] | None = []
+        self._scores: list[ScoredExamples] = []
 
     def report_evaluation(
         self, metrics: Mapping[str, SupportsFloat], example_count: int | Mapping[str, int]
@@ -45,6 +47,12 @@ class RequestedVersion:
         if self._reports is None:
             raise BlockfedError("call report_evaluation before on_evaluation_request returns")
         self._reports.append((convert_metrics(metrics), copy.copy(example_count)))
+
+    def report_scores(self, name: str, scores: Any, labels: Any, *, subgroups: Any = None) -> None:
+        """Like `Client.report_scores`, in the background once the callback has returned."""
+        if self._reports is None:
+            raise BlockfedError("call report_scores before on_evaluation_request returns")
+        self._scores.append(ScoredExamples.parse_arguments(name, scores, labels, subgroups))
 
 
 RequestCallback = Callable[[RequestedVersion], object]
@@ -167,6 +175,8 @@ class RequestRunner:
         def send_reports() -> None:
             for metrics, example_count in reports:
                 session.report_evaluation(version, metrics, example_count, None)
+            for examples in answer._scores:
+                session.report_scores(version, examples, None)
 
         self._queue.start_answer(request, send_reports)
 

@@ -17,6 +17,7 @@ from blockfed.client.background import run_in_background
 from blockfed.errors import ConfigurationError
 from blockfed.site.evaluation import build_evaluation_request
 from blockfed.site.privacy.policy import read_policy
+from blockfed.site.privacy.score_histograms import ScoredExamples
 from blockfed.site.rounds import RoundInfo
 from blockfed.site.submission.cancellation import UpdateCancelledError
 from blockfed.torch.loops.examples import StepExamples
@@ -132,6 +133,11 @@ class Merger:
             self._reports.append(
                 run_in_background(lambda: report_evaluation(version, values, example_count, None))
             )
+
+    def start_score_report(self, examples: ScoredExamples) -> None:
+        version = replace(self._progress.base, tensors={}, file=None)
+        report_scores = self._progress.session.report_scores
+        self._reports.append(run_in_background(lambda: report_scores(version, examples, None)))
 
     def wait_for_version(self, timeout: float | None) -> None:
         """Wait for a round that is about to close, if steps follow the pending update."""

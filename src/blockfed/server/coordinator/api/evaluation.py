@@ -3,7 +3,10 @@
 import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
+from functools import partial
+from typing import TypeVar
 
+from blockfed.aggregation.evaluation_means import list_pooled_results, list_site_results
 from blockfed.errors import ConfigurationError
 from blockfed.model.capacity import MAX_EVALUATION_BYTES
 from blockfed.model.evaluation import (
@@ -15,6 +18,7 @@ from blockfed.model.evaluation import (
 from blockfed.model.evaluation_changes import EVALUATE_COMMAND, EXCLUDE_COMMAND, EvaluationChanges
 from blockfed.model.ledger import Action
 from blockfed.model.schema import format_names
+from blockfed.model.scores import get_pooled_name
 from blockfed.protocol.errors import ErrorCode, RefusalReason, RequestError
 from blockfed.protocol.evaluation import (
     EvaluationOrder,
@@ -23,11 +27,14 @@ from blockfed.protocol.evaluation import (
     EvaluationRequest,
     EvaluationSummary,
     ExclusionChange,
+    PooledResults,
+    PoolingRequest,
     SiteResults,
 )
 from blockfed.protocol.operators import VersionNumber
 from blockfed.protocol.rpc import Empty, Peer
 from blockfed.protocol.sites import Refusal, build_refusal
+from blockfed.protocol.versioning import Feature
 from blockfed.server.coordinator.records import ClusterState
 from blockfed.server.coordinator.state.audit import build_action
 from blockfed.server.coordinator.state.evaluations import COMMIT_READ_TIMEOUT_SECONDS
@@ -39,12 +46,17 @@ MAX_VALUES_PER_ROUND = 256  # for each site, unless the study is finished or pau
 MAX_REPORTS_PER_REQUEST = 4  # a few reports are smaller than one that repeats each metric's name
 REPEAT_TOLERANCE = 1e-6  # relative: a repeated evaluation may sum in another order
 
+Result = TypeVar("Result")
+
 
 async def report_evaluation(
     term: LeaderTerm, peer: Peer, request: EvaluationRequest
 ) -> EvaluationReceipt:
     site = await term.get_enrolled_site(peer)
     await term.confirm_leadership()  # a deposed leader would refuse the newest version as unknown
+    if request.scores:
+        term.state_store.state.require_feature(Feature.POOLED_SCORES)
+        request = _convert_findings(request)
     return EvaluationReceipt(refusal=await _record_report(term.state_store, site.name, request))
 
 
@@ -59,14 +71,25 @@ async def get_evaluation(term: LeaderTerm, _: Peer, request: VersionNumber) -> E
 
 
 async def get_site_results(term: LeaderTerm, _: Peer, request: VersionNumber) -> SiteResults:
+    return SiteResults(results=await _analyze_reports(term, request.number, list_site_results))
+
+
+async def get_pooled_results(term: LeaderTerm, _: Peer, request: PoolingRequest) -> PooledResults:
+    analyze = partial(list_pooled_results, specificity=request.specificity)
+    return PooledResults(results=await _analyze_reports(term, request.number, analyze))
+
+
+async def _analyze_reports(
+    term: LeaderTerm, number: int, analyze: Callable[..., list[Result]]
+) -> tuple[Result, ...]:
     await term.confirm_leadership()
     store = term.state_store
-    if request.number > store.state.latest.number:
-        store.state.check_retained(request.number)
-    results = await store.evaluation_history.list_site_results(
-        request.number, store.state, store.round.parent, store.evaluations
+    if number > store.state.latest.number:
+        store.state.check_retained(number)
+    results = await store.evaluation_history.analyze_reports(
+        analyze, number, store.state, store.round.parent, store.evaluations
     )
-    return SiteResults(results=tuple(results))
+    return tuple(results)
 
 
 async def get_overview(term: LeaderTerm, _peer: Peer, _request: Empty) -> EvaluationOverview:
@@ -129,6 +152,13 @@ async def _save_changes(
     await term.confirm_leadership()
     await term.state_store.change_state(change_state, action)
     return Empty()
+
+
+def _convert_findings(request: EvaluationRequest) -> EvaluationRequest:
+    """Return the request with a pooled metric for each finding, as in `EvaluationReport`."""
+    scores = {get_pooled_name(finding): report for finding, report in request.scores.items()}
+    counts = {name: report.example_count for name, report in scores.items()}
+    return request.replace(metrics=dict.fromkeys(scores, 0.0), example_counts=counts, scores=scores)
 
 
 @serialize_requests
@@ -211,7 +241,11 @@ def _build_reports(
         metrics_by_count[request.example_counts[name]][name] = request.metrics[name]
     reports = [
         EvaluationReport(
-            site=site, version_number=request.version.number, example_count=count, metrics=metrics
+            site=site,
+            version_number=request.version.number,
+            example_count=count,
+            metrics=metrics,
+            scores=request.scores,
         )
         for count, metrics in metrics_by_count.items()
     ]
@@ -230,6 +264,7 @@ def _find_conflict(
         for report in reports
         for name in report.metrics.keys() & request.metrics.keys()
         if report.get_example_count(name) != request.example_counts[name]
+        or report.scores.get(name) != request.scores.get(name)
         or not math.isclose(report.metrics[name], request.metrics[name], rel_tol=REPEAT_TOLERANCE)
     ]
     if not names:

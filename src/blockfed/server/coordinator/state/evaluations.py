@@ -9,7 +9,6 @@ from typing import Any, NamedTuple, TypeVar, cast
 from blockfed.aggregation.evaluation_means import (
     add_reports,
     extend_summaries,
-    list_site_results,
     list_summarized_versions,
     remove_excluded_values,
     summarize_reports,
@@ -26,7 +25,6 @@ from blockfed.model.evaluation import (
     EvaluationReport,
     Evaluations,
     ReportExclusion,
-    SiteResult,
     Summaries,
 )
 from blockfed.model.evaluation_changes import EvaluationChanges
@@ -157,20 +155,22 @@ class EvaluationHistory:
         inputs = sorted(self._list_revoked_sites()), state.settings.rounds.max_count_ratio
         return compute_digest(repr(inputs).encode() + state.evaluation_changes.encode())
 
-    async def list_site_results(
+    async def analyze_reports(
         self,
+        analyze: Callable[..., Value],
         number: int,
         state: ClusterState,
         latest: VersionRecord,
         reports: Sequence[EvaluationReport],
-    ) -> list[SiteResult]:
-        """Return each site's values on a version, with the pending `reports`."""
+    ) -> Value:
+        """Call `list_site_results` or the like with a version's reports and the pending ones."""
         changes, pending = (
             state.evaluation_changes,
             (r for r in reports if r.version_number == number),
         )
         reports = latest.ledger.evaluations.list_new_reports(pending)
-        return list_site_results(
+        return await asyncio.to_thread(
+            analyze,
             await self.list_reports(number, latest, changes) + reports,
             state.settings.rounds.max_count_ratio,
             self._list_revoked_sites(),

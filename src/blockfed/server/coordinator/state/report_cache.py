@@ -22,8 +22,11 @@ class PackedReport(NamedTuple):
     values: "array[float]"
     example_counts: "array[int]"
     offset: int
+    encoded_report: bytes = b""  # replaces the arrays if it has scores
 
     def unpack_report(self) -> EvaluationReport:
+        if self.encoded_report:
+            return EvaluationReport.decode(self.encoded_report)
         span = slice(self.offset, self.offset + len(self.names))
         return EvaluationReport.model_construct(
             site=self.site,
@@ -71,7 +74,8 @@ class ReportCache:
 def _build_index(evaluations: Evaluations) -> LedgerIndex:
     groups = defaultdict(list)
     for report in evaluations.reports:
-        groups[report.version_number, report.site].append(report)
+        if not report.scores:
+            groups[report.version_number, report.site].append(report)
     ordered = [report for group in groups.values() for report in group]
     values = array("d", [value for report in ordered for value in report.metrics.values()])
     counts = [report.get_example_count(name) for report in ordered for name in report.metrics]
@@ -86,4 +90,9 @@ def _build_index(evaluations: Evaluations) -> LedgerIndex:
         names = shared_names.setdefault(names, names)
         reports[number].append(PackedReport(site, number, names, values, packed_counts, offset))
         offset += len(names)
+    for report in (report for report in evaluations.reports if report.scores):
+        number, names = report.version_number, tuple(report.metrics)
+        names = shared_names.setdefault(names, names)
+        packed = PackedReport(report.site, number, names, values, packed_counts, 0, report.encode())
+        reports[number].append(packed)
     return LedgerIndex(dict(reports), frozenset(evaluations.summaries))

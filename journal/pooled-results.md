@@ -1,0 +1,44 @@
+# Pooled results
+
+In a study on ECGs, the card's mean of the sites' AUCs was 0.940, and the AUC over all patients 0.903. Two X-ray sites with one class could report nothing.
+
+## The histogram
+
+Options, in the order of their rejection. Only the last was built.
+
+| Option | Fault |
+|---|---|
+| Fixed bins, merged until each has k examples, with exact counts | A known total, from `report_evaluation` or another finding, less the sent class is the omitted class. Two reports on equal scores with other edges, as of a rollback, differ by small cells. |
+| The same, with each bin's mean, or the site's own AUC to fit the tails | With scores of only 0 and 1, either gives the number of false positives. |
+| Outer edges at the lowest and the highest score | Each is one patient's score. |
+| **Quantile bins whose counts are multiples of k** | A site's weight is up to k - 1 examples too low in each class. |
+
+When a class is omitted, the other one counts as the subgroup's size, in bins of two units. With one unit, the number of bins would depend on the omitted count.
+A subgroup needs 2k examples, whatever its labels: if one of 20 had both classes omitted, each would have exactly 10. For the same reason no flag tells of an omitted subgroup.
+
+The grid is even in the logit, because a rare finding's scores all fall into the first bin of an even grid from 0 to 1.
+The site stores its first report. The leader also refuses a second one, but only after it has seen it.
+
+## The estimate
+
+Within a bin, the logits are interpolated against a link function of the cumulative fraction. The 95th percentile of the AUC's error, with 10 sites of 80 to 159 examples in each class, in 100 trials:
+
+| Link | Normal logits | Student's t, 3 degrees | 5% wrong labels |
+|---|---|---|---|
+| **Normal** | 0.006 | 0.020 | 0.019 |
+| Logistic | 0.013 | 0.012 | 0.012 |
+| Twice the logistic less the normal | 0.019 | 0.008 | 0.013 |
+
+The guess that one link would meet the target of 0.01 for every shape was wrong: each only moves the bias. With 80 examples, the lowest bin has 14% of the positives,
+and their positions are exactly what the minimum cell conceals. The normal link is the usual model of ROC curves. The manual has the error by size, and its direction.
+Fitting the tails of small sites to those of large ones is untried.
+
+## On the leader
+
+A report of scores is an `EvaluationReport` with a placeholder value, so limits, exclusions, revocations, restores and the cache need no second path.
+The pooled AUC is a `MetricSummary`, so `--best`, retention, the alert and stopping apply. Ledgers store the reports, but no pooled figure.
+
+With 400 sites of 500 to 1,000 negatives, a report takes 0.5 kB. For one finding and version, decoding takes 13 ms of CPU and pooling 21 ms, on a loaded machine.
+
+A pooled AUC can be written as a weighted mean of terms by site, but each term depends on the other sites' scores: when a shifted site is absent, every other term rises.
+So the leader keeps 32 quantiles of each histogram, and pools the common sites of two versions again. The rule that fills in an absent site's value does not apply.

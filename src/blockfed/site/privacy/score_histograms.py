@@ -1,0 +1,170 @@
+"""Turns scores into histograms that conceal small cells. See journal/pooled-results.md.
+
+Every count is a multiple of the minimum, so no sum or difference of counts is a small cell.
+"""
+
+import logging
+import math
+from dataclasses import dataclass
+from itertools import pairwise
+from typing import Any, Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from blockfed.errors import BlockfedError
+from blockfed.model.schema import format_names
+from blockfed.model.scores import (
+    MAX_BIN_COUNT,
+    MAX_SUBGROUP_COUNT,
+    NO_SUBGROUP,
+    ClassHistograms,
+    Histogram,
+    ScoreReport,
+    convert_to_positions,
+)
+from blockfed.site.privacy.policy import PolicyFile, TooFewExamplesError
+
+MAX_NAME_LENGTH = 80
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class ScoredExamples:
+    """A validated copy of the arguments of `report_scores`."""
+
+    finding: str
+    positions: NDArray[Any]  # on the grid
+    labels: NDArray[Any]  # bool
+    subgroups: NDArray[Any]  # str
+
+    @classmethod
+    def parse_arguments(cls, name: str, scores: Any, labels: Any, subgroups: Any = None) -> Self:
+        """No message has a value, since an exception may be logged outside the site."""
+        if not (isinstance(name, str) and 0 < len(name) <= MAX_NAME_LENGTH and name.isprintable()):
+            raise BlockfedError(f"name must have 1 to {MAX_NAME_LENGTH} printable characters")
+        values, classes = _convert_column("scores", scores), _convert_column("labels", labels)
+        names = np.full(len(values), NO_SUBGROUP)
+        if subgroups is not None:
+            names = np.char.strip(_convert_column("subgroups", subgroups, str))
+        for parameter, column in (("labels", classes), ("subgroups", names)):
+            if len(column) != len(values):
+                raise BlockfedError(
+                    f"{name!r}: scores has length {len(values)}, but {parameter} has {len(column)}"
+                )
+        lengths = np.char.str_len(names)
+        faults = {
+            "scores are NaN": np.isnan(values),
+            "scores are outside 0 to 1; apply a sigmoid to logits": (values < 0) | (values > 1),
+            "labels are neither 0 nor 1": ~np.isin(classes, (0, 1)),
+            "subgroups are empty; give them a name such as 'unknown'": (
+                (lengths == 0) & (subgroups is not None)
+            ),
+            f"subgroups have over {MAX_NAME_LENGTH} characters": lengths > MAX_NAME_LENGTH,
+        }
+        for fault, mask in faults.items():
+            if mask.any():
+                raise BlockfedError(f"{name!r}: {mask.sum()} of {len(mask)} {fault}")
+        return cls(name, convert_to_positions(values), classes.astype(bool), names)
+
+
+def build_score_report(examples: ScoredExamples, policy_file: PolicyFile) -> ScoreReport:
+    """Raises `PolicyError` if the policy allows no histogram of `examples`."""
+    policy_file.check_study()
+    policy_file.check_metrics([examples.finding])
+    multiple = policy_file.policy.round_counts_to
+    minimum = math.ceil(policy_file.policy.get_min_cell_count() / multiple) * multiple
+    if not (subgroups := build_histograms(examples, minimum)):
+        policy_file.refuse_egress(
+            f"the scores of {examples.finding!r} need {2 * minimum} examples, in one subgroup",
+            "Use more examples, or lower min_cell_count",
+            TooFewExamplesError,
+        )
+    return ScoreReport(min_cell_count=minimum, subgroups=subgroups)
+
+
+def build_histograms(examples: ScoredExamples, minimum: int) -> dict[str, ClassHistograms]:
+    """Only its size decides whether a subgroup is sent, so an omission says nothing of labels."""
+    names, sizes = np.unique(examples.subgroups, return_counts=True)
+    sent_names = names[sizes >= 2 * minimum].tolist()
+    if len(sent_names) > MAX_SUBGROUP_COUNT:
+        raise BlockfedError(
+            f"{examples.finding!r} has {len(sent_names)} subgroups, above {MAX_SUBGROUP_COUNT}"
+        )
+    if sent_names and (omitted_count := len(names) - len(sent_names)):
+        message = "the scores of %r omit %d subgroups with under %d examples, and keep %s"
+        logger.warning(
+            message, examples.finding, omitted_count, 2 * minimum, format_names(sent_names)
+        )
+    masks = {name: examples.subgroups == name for name in sent_names}
+    return {
+        name: _build_classes(examples.positions[mask], examples.labels[mask], minimum)
+        for name, mask in masks.items()
+    }
+
+
+def _convert_column(parameter: str, values: Any, dtype: type = float) -> NDArray[Any]:
+    try:  # `tolist` also converts a tensor on any device, with any dtype
+        column: NDArray[Any] = np.array(
+            values.tolist() if hasattr(values, "tolist") else values, dtype
+        )
+    except (TypeError, ValueError, RuntimeError, OverflowError):
+        raise BlockfedError(f"{parameter} must be a sequence of {dtype.__name__} values") from None
+    if column.ndim == 0 or column.shape[1:] not in ((), (1,)):
+        raise BlockfedError(
+            f"{parameter} must have one value for each example, but its shape is {column.shape}; "
+            "report each finding separately"
+        )
+    return column.ravel()
+
+
+def _build_classes(positions: NDArray[Any], labels: NDArray[Any], minimum: int) -> ClassHistograms:
+    classes = {"negative": positions[~labels], "positive": positions[labels]}
+    classes = {name: values for name, values in classes.items() if len(values) >= minimum}
+    if len(classes) == 2:
+        return ClassHistograms(
+            **{k: _build_histogram(x, len(x) // minimum, 1, minimum) for k, x in classes.items()}
+        )
+    # The subgroup's size may be known, and would give the omitted count by subtraction. So the
+    # other class counts as that size. Any two units have `minimum` examples, whatever is omitted.
+    unit_count = len(positions) // minimum
+    return ClassHistograms(
+        **{name: _build_histogram(x, unit_count, 2, minimum) for name, x in classes.items()}
+    )
+
+
+def _build_histogram(
+    positions: NDArray[Any], unit_count: int, min_unit_count: int, minimum: int
+) -> Histogram:
+    """Count `positions` as `unit_count` units of `minimum`, in bins of `min_unit_count` or more."""
+    values, counts = np.unique(positions, return_counts=True)
+    ranks, example_count = np.append(0, counts.cumsum()), len(positions)
+    levels = ranks * (unit_count / example_count)
+    units = np.rint(levels).astype(int)
+    min_unit_count = max(min_unit_count, math.ceil(unit_count / MAX_BIN_COUNT))
+    starts = [0]  # the index in `values` of each bin
+    for unit in np.unique(units[units <= unit_count - min_unit_count]):
+        indexes = np.flatnonzero(
+            (units == unit)
+            & (ranks >= ranks[starts[-1]] + minimum)
+            & (ranks <= example_count - minimum)
+        )
+        if len(indexes) and unit >= units[starts[-1]] + min_unit_count:
+            starts.append(int(indexes[np.abs(levels[indexes] - unit).argmin()]))
+    modes, spans = {}, list(pairwise([*starts, len(values)]))
+    for index, (start, stop) in enumerate(spans):
+        largest = start + counts[start:stop].argmax()
+        if counts[largest] >= minimum and 2 * counts[largest] > ranks[stop] - ranks[start]:
+            modes[index] = int(values[largest])
+    return Histogram(
+        edges=tuple(_select_edge(int(values[i - 1]), int(values[i])) for i in starts[1:]),
+        counts=tuple(int(units[stop] - units[start]) * minimum for start, stop in spans),
+        modes=modes,
+    )
+
+
+def _select_edge(below: int, above: int) -> int:
+    """Return the edge between two positions with the most trailing zero bits, to conceal both."""
+    shift = (below ^ above).bit_length() - 1
+    return above >> shift << shift
