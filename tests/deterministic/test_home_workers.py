@@ -19,7 +19,7 @@ from blockfed.transport.leader import LeaderClient
 from tests.deterministic import test_regions
 from tests.deterministic.mutations import ANSWER_CALL, MUTATIONS, Mutation
 from tests.deterministic.schedule import run_schedule
-from tests.deterministic.test_regressions import connect_operator, run_scenario
+from tests.deterministic.test_regressions import block_links, connect_operator, run_scenario
 
 
 @contextlib.contextmanager
@@ -96,6 +96,30 @@ def test_site_of_the_previous_release_gets_no_home():
 
         assert {callee.peer.role for caller, callee in calls if caller is site} == {Role.REPLICA}
         assert set(list_direct_callers(calls)) == {site.name}
+
+    run_scenario(scenario)
+
+
+def test_sites_without_a_home_keep_every_promise(monkeypatch):
+    monkeypatch.setattr(routes, "supports_feature", lambda *_: False)
+
+    results = [run_schedule(seed) for seed in range(8)]
+
+    assert [result.format_report() for result in results if result.failures] == []
+    assert not any(CALL_HOME.path in line for result in results for line in result.format_trace())
+
+
+def test_sites_that_cannot_reach_the_leader_lose_no_round():
+    async def scenario(simulation):
+        await wait_for_homes(simulation)
+        cluster, versions = simulation.cluster, simulation.auditor.versions
+        block_links(simulation, cluster.find_leader(), [s.node for s in simulation.workload.sites])
+        start = len(versions)
+
+        await asyncio.sleep(20)
+
+        assert {len(record.ledger.updates) for record in versions[start:]} == {4}
+        cluster.fabric.blocked_until.clear()
 
     run_scenario(scenario)
 

@@ -18,6 +18,7 @@ from blockfed.model.config import (
 from blockfed.protocol import operators, replicas, sites, workers
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.rpc import Empty
+from blockfed.server.coordinator.home import routes
 from blockfed.server.coordinator.workers.admission import find_expired_uploads
 from blockfed.transport.leader import RELAY_SECONDS, LeaderClient
 from blockfed.transport.transfers import TRANSFER_TIMEOUT_SECONDS
@@ -116,7 +117,9 @@ def test_sites_report_an_unreachable_worker_although_their_grants_expire_first(s
         run_scenario(scenario, seed=seed)
 
 
-def test_leader_that_no_site_can_reach_counts_their_updates_through_another_replica():
+def test_leader_that_no_site_can_reach_counts_their_updates_through_another_replica(monkeypatch):
+    monkeypatch.setattr(routes, "supports_feature", lambda *_: False)  # no site has a home worker
+
     async def scenario(simulation):
         await simulation.wait_for_progress()
         leader, versions = simulation.cluster.find_leader(), simulation.auditor.versions
