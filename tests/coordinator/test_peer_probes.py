@@ -189,7 +189,7 @@ def test_slow_worker_is_suspended_and_returns_with_a_share_that_follows_its_rate
         assert group.list_excluded_names() == "c"
 
         group.demands, group.upload_ids = dict.fromkeys(group.demands, 0), ()
-        assert await measure_exclusion_seconds(group, "") < 13
+        assert await measure_exclusion_seconds(group, "") < 15
         assert group.pool.get_shares("abcdef") == {"c": pytest.approx(0.75 / factor, rel=0.25)}
 
         group.capacities["c"] = FULL_RATE
@@ -236,6 +236,22 @@ def test_healthy_worker_at_which_streams_queue_is_not_suspended(demands, capacit
         return await measure_exclusion_seconds(group, "c")
 
     assert run_group(scenario) == math.inf
+
+
+@pytest.mark.parametrize(("is_lasting", "expected"), [(True, {"c": 0.34}), (False, {})])
+def test_worker_at_under_half_of_the_rate_gets_a_smaller_share_between_rounds(is_lasting, expected):
+    async def scenario(group):
+        group.demands = dict.fromkeys(group.demands, FULL_RATE)
+        group.capacities["c"] *= 0.44
+        assert await measure_exclusion_seconds(group, "c", max_seconds=20) == math.inf
+        assert group.pool.get_shares("abcdef") == {}
+
+        group.demands, group.upload_ids = dict.fromkeys(group.demands, 0), ()
+        group.capacities["c"] = group.capacities["c"] if is_lasting else FULL_RATE
+        await asyncio.sleep(20)
+        return group.pool.get_shares("abcdef")
+
+    assert run_group(scenario) == pytest.approx(expected, abs=0.02)
 
 
 def test_last_busy_worker_is_not_compared_with_the_probes_of_idle_ones():

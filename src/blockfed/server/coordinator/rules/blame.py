@@ -3,8 +3,9 @@
 A symptom does not identify its cause: a fold also waits for its backup, a failed transfer has two
 ends, and a full link stalls healthy streams. So, in this order:
 
-1. A worker that receives at under 35% of its peers' rate is suspended for the rest of the round's
-   transfers. It returns with a share that fits its rate.
+1. A worker that receives at under 40% of its peers' rate is suspended for the rest of the round's
+   transfers. It returns with a share that fits its rate. One that is below 70% of it under
+   load is measured again between two rounds, and gets such a share if it is below half.
 2. If a probe of the failed link fails too, the end with more failed links is suspended: one process
    for 5 s, or a machine with several failed processes for 20 s. Each repetition takes four times
    as long, up to 10 minutes.
@@ -23,8 +24,9 @@ from blockfed.server.coordinator.rules.failure_policy import Fault, Verdict, jud
 from blockfed.server.coordinator.rules.health import HealthTable, Link, WorkerHealth
 
 # Of its peers' rate. Above it, work stealing costs less than the resends after a suspension.
-MAX_SLOW_RATIO = 0.35
+MAX_SLOW_RATIO = 0.4
 MAX_QUEUED_RATIO = 0.45  # of the median rate of one stream
+MAX_IDLE_SLOW_RATIO = 0.5  # healthy machines differ by a factor of 2
 MIN_RECOVERED_RATIO = 0.7
 SHARE_MARGIN = 0.75  # a share that is too high delays every site; a low one wastes little
 MIN_SHARE_CHANGE = 1.25
@@ -54,6 +56,7 @@ class Blame(NamedTuple):
     faults: Collection[Fault] = ()  # empty: `complaint_score` is added instead of a suspension
     share: float | None = None
     complaint_score: float = 0
+    is_rate_doubted: bool = False
 
 
 def assign_blame(table: HealthTable, complaint: Complaint, probed_at: float, now: float) -> Blame:
@@ -78,7 +81,8 @@ def assign_blame(table: HealthTable, complaint: Complaint, probed_at: float, now
         workers = _extend_to_machine(table, worker, candidates)
         return Blame(workers, [Fault.LOW_RATE], SHARE_MARGIN * speeds[worker])
     if complaint.symptom is Symptom.QUEUED_STREAMS:
-        return Blame()
+        speed = compute_speed(table, candidates[0], candidates, probed_at)
+        return Blame(candidates, is_rate_doubted=speed is not None and speed < MIN_RECOVERED_RATIO)
     if is_transfer:
         blame = _blame_link_end(table, complaint, now)
     else:
@@ -102,7 +106,7 @@ def compute_speed(
     The reference is the workers of full share that were probed with the `candidates`.
     """
     probed = {
-        link.target for link, health in table.links.items() if health.measured_at >= probed_at
+        link.target for link, health in table.links.items() if health.measured_at > probed_at
     }
     reference_rates = [
         rate * min(worker.info.weight / other.info.weight, 1)
@@ -133,7 +137,8 @@ def count_required_probes(complaint: Complaint, share: float) -> int:
 
 def revise_share(share: float, speed: float) -> float:
     """Return the share for a new measurement. A small difference is not worth moving chunks."""
-    new_share = 1 if speed >= MIN_RECOVERED_RATIO else SHARE_MARGIN * speed
+    is_fast = speed >= (MAX_IDLE_SLOW_RATIO if share == 1 else MIN_RECOVERED_RATIO)
+    new_share = 1 if is_fast else SHARE_MARGIN * speed
     is_similar = share / MIN_SHARE_CHANGE < new_share < share * MIN_SHARE_CHANGE
     return share if is_similar else new_share
 
@@ -166,7 +171,7 @@ def _has_full_link(table: HealthTable, worker: WorkerHealth) -> bool:
 
 def _has_probe(table: HealthTable, ends: Sequence[WorkerHealth], probed_at: float) -> bool:
     link = table.links.get(Link(*(worker.info for worker in ends)))
-    return link is not None and link.measured_at >= probed_at
+    return link is not None and link.measured_at > probed_at
 
 
 def _extend_to_machine(

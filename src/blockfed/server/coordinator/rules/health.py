@@ -78,6 +78,7 @@ class WorkerHealth:
     reconcile_seconds: float = 0  # a moving average, which no other worker affects
     ingress: IngressWindow = field(default_factory=IngressWindow)
     share: float = 1  # the fraction of its usual load that fits its measured rate
+    is_rate_doubted: bool = False  # it was below its peers under load; measure it when idle
     link_failure_count: int = 0  # failed transfers to or from other workers
     complaint_score: float = 0  # of the recent complaints that no probe confirmed
     is_suspect: bool = False  # the last verdict, until it answers
@@ -178,7 +179,7 @@ class HealthTable:
         rates = [
             health.bytes_per_second
             for link, health in self.links.items()
-            if link.target == worker.info and health.measured_at >= min_time
+            if link.target == worker.info and health.measured_at > min_time
         ]
         return sum(rates) + worker.ingress.bytes_per_second if rates else None
 

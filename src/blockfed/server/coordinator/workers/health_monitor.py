@@ -35,6 +35,7 @@ MAX_PROBED_MACHINE_COUNT = 3  # for one complaint
 # Between two probes of a worker at which streams queue. It doubles while they find no fault.
 MIN_QUEUE_PROBE_SECONDS, MAX_QUEUE_PROBE_SECONDS = 1, 8
 MIN_IDLE_SECONDS = 10  # longer than a gap in a version's downloads
+SHARE_PROBE_COUNT = 3  # of which the fastest counts, because a shared host's speed varies
 IDLE_SHARE_PROBE_SECONDS = 60
 BUSY_SHARE_PROBE_SECONDS = 600  # a new share then costs resent chunks
 
@@ -103,6 +104,7 @@ class HealthMonitor:
                 break
         for worker in blame.workers:
             worker.complaint_score += blame.complaint_score
+            worker.is_rate_doubted |= blame.is_rate_doubted
         cause = complaint.cause
         if blame.share is not None:
             cause += f"; its measured rate fits {blame.share:.0%} of its load"
@@ -183,30 +185,45 @@ class HealthMonitor:
         now = get_monotonic_time()
         is_idle = now >= self.busy_at + MIN_IDLE_SECONDS
         for worker in self.table.workers.values():
-            if worker.share < 1:
+            if worker.share < 1 or (is_idle and worker.is_rate_doubted):
                 probed_at = self._shares_probed_at.setdefault(worker.info.machine, now)
                 interval = IDLE_SHARE_PROBE_SECONDS if is_idle else BUSY_SHARE_PROBE_SECONDS
                 is_first = is_idle and probed_at < self.busy_at and worker in self.bypassed
-                if is_first or now >= probed_at + interval:
+                if is_first or (is_idle and worker.is_rate_doubted) or now >= probed_at + interval:
                     self._shares_probed_at[worker.info.machine] = now
                     return lambda: self._revise_shares(worker, was_idle=is_idle)
         return None
 
     async def _revise_shares(self, worker: WorkerHealth, *, was_idle: bool) -> None:
         """Measure the machine of the slow `worker` again, and let it serve with the new share."""
-        table, probed_at = self.table, get_monotonic_time()
-        await self.prober.measure_rates([worker])
-        speed = compute_speed(table, worker, [worker], probed_at)
-        if speed is None or (was_idle and self.busy_at >= probed_at):
+        table, started_at = self.table, get_monotonic_time()
+        workers = table.list_machine_workers(worker.info.machine)
+        workers = [other for other in workers if other.share < 1 or other.is_rate_doubted]
+        for other in workers:
+            other.is_rate_doubted = False
+        speed = await self._measure_speed(worker)
+        if speed is None or (was_idle and self.busy_at >= started_at):
             return
         share, now = revise_share(worker.share, speed), get_monotonic_time()
-        for other in table.list_machine_workers(worker.info.machine):
-            if other.share < 1:
-                if other.share != share:
-                    message = "worker %s gets %.0f%% of its load, which fits its measured rate"
-                    logger.info(message, other.info.address, 100 * share)
-                other.share, suspension = share, table.get_suspension(other)
-                if suspension.is_for_slowness and now < suspension.ends_at:
-                    table.suspensions[other.info.worker_id] = suspension._replace(ends_at=now)
+        for other in workers:
+            if other.share != share:
+                message = "worker %s gets %.0f%% of its load, which fits its measured rate"
+                logger.info(message, other.info.address, 100 * share)
+            other.share, suspension = share, table.get_suspension(other)
+            if suspension.is_for_slowness and now < suspension.ends_at:
+                table.suspensions[other.info.worker_id] = suspension._replace(ends_at=now)
         self.update_verdicts()
         self._on_change()
+
+    async def _measure_speed(self, worker: WorkerHealth) -> float | None:
+        """Repeat the probe only while it would lower the worker's share."""
+        speeds: list[float] = []
+        for _ in range(SHARE_PROBE_COUNT):
+            probed_at = get_monotonic_time()
+            await self.prober.measure_rates([worker])
+            if (speed := compute_speed(self.table, worker, [worker], probed_at)) is None:
+                return None
+            speeds.append(speed)
+            if revise_share(worker.share, speed) >= worker.share:
+                break
+        return max(speeds)
