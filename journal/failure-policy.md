@@ -1,5 +1,7 @@
 # One policy for silent workers, and a leader that survives its own load
 
+The suspicion after 1 s, and the probes between workers, came [later](health-table.md).
+
 ## The problem
 
 With rounds of 2 s on a loaded machine, the longest gap between versions was 10 s for a paused worker, 7 s for a paused

@@ -43,3 +43,11 @@ So the rule of 25-50 updates of staging probably applies to each region. A run w
 
 The default staging is 35% of a machine's memory, whatever its region's size. With two machines of 8 GB and M = 2.4 GB, the sums alone exceed the rest, and nothing warns.
 Workers would have to report their memory, so that the leader can lower the budget or raise an alert.
+
+## Spreading, and fetching at once
+
+At full size, the 220 sites of a lost region needed 94 s. They waited 26 s at the gate for a committed version, and then all uploaded to the 9 workers of the next nearest region, while 6 others idled.
+
+Each such site now draws its region in proportion to the workers, among those that it reaches and allows. A draw by name needs no state, and gives its upload, its download and its home worker the same region.
+The gate no longer defers fetches, and it opens for uploads at the commit, because downloads use the links' other direction. The other regions pay for that with a shared download.
+[faulty-rounds.md](faulty-rounds.md) has both sides. A site whose upload was not yet accepted still fetches only after it is.

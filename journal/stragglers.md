@@ -30,3 +30,5 @@ took 44 s, which is the next thing to shorten. Two healthy full-size rounds susp
 A related wait cost 12 s: a worker was lost just after its reply to a fold, and its partner then waited 18 s to send it
 the backup. A command now ends when any of its workers is lost. The new placement came after 11 s instead of 21, yet the
 round took 120.1 s against 120.8. These are single runs, and their healthy rounds took 103 and 97 s.
+
+The blame and the times of this note have since [changed](health-table.md).
