@@ -1,6 +1,7 @@
 """A broken link, a blocked disk or a replaced machine does not stop the rounds."""
 
 import asyncio
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -43,6 +44,13 @@ async def measure_progress_seconds(simulation):
     started_at = simulation.scheduler.now
     await simulation.wait_for_progress()
     return simulation.scheduler.now - started_at
+
+
+def suspend_worker(simulation, member):
+    """Run on the leader's loop, because each node's clock has another origin."""
+    monitor = get_context(simulation).groups[DEFAULT_GROUP_NAME].pool.monitor
+    suspend = partial(monitor.suspend_workers, [member], "a crash loop", min_seconds=600)
+    simulation.cluster.find_leader().loop.call_soon(suspend)
 
 
 async def list_counted_sites(simulation, number):
@@ -409,9 +417,7 @@ def test_suspended_one_of_two_machines_gets_the_second_persisted_copy():
         number, context = await accept_all_sites(simulation), get_context(simulation)
         suspended, serving = context.state_store.placements[DEFAULT_GROUP_NAME].workers
         member = context.groups[DEFAULT_GROUP_NAME].pool.members[suspended.worker_id]
-        context.groups[DEFAULT_GROUP_NAME].pool.monitor.suspend_workers(
-            [member], "a crash loop", min_seconds=600
-        )
+        suspend_worker(simulation, member)
         await simulation.wait_until(
             lambda: context.groups[DEFAULT_GROUP_NAME].assignment.placement.workers == (serving,),
             "one machine serves",
@@ -534,9 +540,7 @@ def test_leader_learns_of_the_drain_of_a_suspended_worker():
         await accept_all_sites(simulation)
         context, node = get_context(simulation), simulation.cluster.workers[0]
         member = context.groups[DEFAULT_GROUP_NAME].pool.members[node.service.info.worker_id]
-        context.groups[DEFAULT_GROUP_NAME].pool.monitor.suspend_workers(
-            [member], "a crash loop", min_seconds=600
-        )
+        suspend_worker(simulation, member)
         await asyncio.sleep(10)
         report = member.report
         while member.report is report:  # the next reconcile is then a second away
