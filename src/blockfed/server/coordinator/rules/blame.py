@@ -105,9 +105,7 @@ def compute_speed(
 
     The reference is the workers of full share that were probed with the `candidates`.
     """
-    probed = {
-        link.target for link, health in table.links.items() if health.measured_at > probed_at
-    }
+    probed = {link.target for link, health in table.links.items() if health.measured_at > probed_at}
     reference_rates = [
         rate * min(worker.info.weight / other.info.weight, 1)
         for other in table.workers.values()
