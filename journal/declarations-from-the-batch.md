@@ -22,6 +22,8 @@ This breaks programs with two or more keys, which raise in their first step with
 All 49 expected failures of the hooks pass, as ordinary tests. Two kinds of case got worse, and the changelog has their remedy: a round whose only row is one
 real example equals a patterned placeholder, and a modality's block that was edited without any row is left out. A new report gets the answer "pass IDs or a mask".
 
+`benchmarks.loop_faults` then ran for 300 s with the seeds 7407, 50741 and, under `max_local_epochs`, 50742, and `benchmarks.interrupted_jobs` ran 48 jobs with each of the first two. None had a violation.
+
 ## Rows travel with the counts
 
 The prototype kept each block's rows in dictionaries beside its counts. Reading the merge rules showed three paths on which the two would diverge: an expired hold carries

@@ -1,5 +1,7 @@
 # The adapter's work in each step
 
+The last section has the current design. The ones before it are the earlier attempts, which did not reach their target.
+
 With [boundary checksums](boundary-checksums.md), `benchmarks.step_overhead` kept 89.5% of the bare step rate, against a target of 95%.
 **The target is still missed.** The one adopted change saves 0.14 of about 5 ms.
 
@@ -99,3 +101,34 @@ Vulture, a search for repeated lines, and a scan for unread attributes and for p
 Each `finish_step` reads every parameter once: 0.14 s for 604M on one core of an AMD EPYC. On an accelerator, that takes a fixed number of
 operations, no synchronization, and a temporary of a sixteenth of the parameters. `copy_progress` took 2.5 s for that model, and a limit's copy up to 1.4 s.
 A snapshot moves one copy of the trained blocks from the device, and a merge moves three; `on_version` adds two.
+
+## Native sampling, listing and hashing
+
+The targets became 97% for a real model with steps of 50 ms or more, and 90% for the perceptron. The sections above had each tried one part, whose gain the noise hid.
+This time all parts changed together, in one optional C file with PyTorch code as its fallback. The same elements are read at the same points.
+
+Medians of one thread's CPU milliseconds, with a joined and a bare perceptron of width 256 in turn, on a Xeon at load averages of 50 to 65. The bare step took 14.9 ms before and 11.3 ms after, so about a quarter of each gain is the machine's.
+
+| Part | Before | After | Change |
+|---|---|---|---|
+| Samples for stale weights | 1.62 | 0.32 | One native call gathers a sample, or reports that no bit has changed, which is the usual result before a step. Routine samples are judged in batches. |
+| Other hooks and cache misses | 1.36 | 0.12 | `GradientLog` skips settled parameters at once, and the fewer PyTorch operations evict less. |
+| Boundary checksums | 0.93 | 0.49 | One native call, which prefetches 8 KiB ahead of XXH3 |
+| `record_batch` | 0.43 | 0.12 | A native fingerprint of float32 rows. For 32 images of 64 x 64 it takes 0.10 ms, not 1.86. |
+| Listing the tensors | 0.36 | 0.08 | The list is kept while a native walk finds the same members. In Python, that walk left 0.18. |
+| The rest of `finish_step` | 0.30 | 0.18 | Repeated counts are validated once, and the signal handlers are read without an enum. |
+
+| `benchmarks.step_overhead`, three pairs each | Release 0.4.1 | Now |
+|---|---|---|
+| Without arguments | 83.9, 85.0, 85.3% | 91.7, 91.8, 91.9% |
+| `256 60` | 75.9, 76.8, 77.2% | 88.6, 89.2, 89.8% |
+| `--model bert` | 95.1, 95.3, 95.6% | 96.7, 96.9, 97.6% |
+| `--model resnet` | 92.4, 92.9, 93.8% | 95.2, 96.2, 96.9% |
+
+**The perceptron meets its target only at its default width, and the real models miss theirs by up to a point in the median.** Nothing was measured on a GPU.
+
+- The prefetch alone took the hash of 14.3 MB from 0.94-0.98 ms to 0.72-0.75. A bare sum with that prefetch takes 0.62-0.68, so little remains there. Blocks of 512 bytes took 0.82-0.91.
+- A first test of the prefetch showed no gain. It had bound XXH3's baseline build, not the one that selects the instruction set.
+- The first native fingerprint took 0.24 ms, because it mixed 16-bit and 32-bit lanes.
+- Stopping the fingerprints once they reach the declared count would have helped only the benchmark, whose count is far below its rows.
+- The rest is about a hundred short Python calls on a cold cache, and in a job's first 64 steps the search for orthogonalized matrices, at 0.25 ms for the ResNet.
