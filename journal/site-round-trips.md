@@ -80,7 +80,16 @@ With the shorter commit too, against 3615de7d alternately, at a load average of 
 | 300, 50 | int4 | 11.8 (11.4-12.3) | 10.2 (9.9-11.0) | 2.4, 1.2 | 10.5 |
 | | ternary | 9.9 (9.0-11.7) | 8.0 (7.0-11.2) | 4.3, 3.0 (1.9-5.7) | 7, **missed** |
 
-The targets came from a more loaded machine, on which 3615de7d took 12.9, 21, 12.9 and 20.5 s. With ternary, the servers' fold and commit on shared cores are the largest and most variable part.
+A second series, with later changes to the servers, at a load average of 60-85:
+
+| Mbit/s, ms | Encoding | 3615de7d | Now | Of which the servers, before and now | Target |
+|---|---|---|---|---|---|
+| 2,000, 150 | int4 | 8.2 (7.8-9.0) | 4.2 (4.1-5.8) | 1.9, 1.1 | 6 |
+| | ternary | 8.9 (8.4-10.2) | 5.3 (4.4-7.6) | 3.3, 2.3 (1.6-4.0) | 5.5 |
+| 300, 50 | int4 | 11.2 (11.0-11.9) | 9.7 (9.5-10.7) | 2.0, 1.0 | 10.5 |
+| | ternary | 8.8 (8.0-9.5) | 6.6 (6.1-7.9) | 3.6, 1.8 (1.3-3.0) | 7 |
+
+Its medians meet the targets, and the slowest round misses three of them. The targets came from a more loaded machine, on which 3615de7d took 12.9, 21, 12.9 and 20.5 s. With ternary, the servers' fold and commit on shared cores are the largest and most variable part.
 A process's first upload has no measured window yet, and takes 0.5 s longer at 2 Gbit/s.
 
 Lossy links are unchanged within the noise. Mbit/s of `benchmarks.link_emulator`, before and after, in three alternating runs of 50 MB:
