@@ -16,12 +16,16 @@ Options, in the order of their rejection. Only the last was built.
 When a class is omitted, the other one counts as the subgroup's size, in bins of two units. With one unit, the number of bins would depend on the omitted count.
 A subgroup needs 2k examples, whatever its labels: if one of 20 had both classes omitted, each would have exactly 10. For the same reason no flag tells of an omitted subgroup.
 
+The first build selected edges in ascending order, with equal widths. One tie on the grid then shifted every later edge, and doubled the top bin: the sensitivity's binning range began at 0.
+Edges are now selected from both ends, and the widths double toward the middle. With 10 sites of 300 examples in each class, the error's 95th percentile fell from 0.009 to 0.003
+for heavy tails, and from 0.007 to 0.001 for wrong labels. With 3 sites of 80 and normal logits, it fell from 0.013 to 0.007.
+
 The grid is even in the logit, because a rare finding's scores all fall into the first bin of an even grid from 0 to 1.
 The site stores its first report. The leader also refuses a second one, but only after it has seen it.
 
 ## The estimate
 
-Within a bin, the logits are interpolated against a link function of the cumulative fraction. The 95th percentile of the AUC's error, with 10 sites of 80 to 159 examples in each class, in 100 trials:
+Within a bin, the logits are interpolated against a link function of the cumulative fraction. The 95th percentile of the AUC's error, with 10 sites of 80 to 159 examples in each class, in 100 trials with the first edges:
 
 | Link | Normal logits | Student's t, 3 degrees | 5% wrong labels |
 |---|---|---|---|

@@ -103,3 +103,12 @@ def test_interval_and_calibration_match_independent_computations():
     actual = [(point.positive_fraction, point.mean_score) for point in estimate.calibration]
     expected = np.transpose(calibration_curve(labels, scores, n_bins=10))
     assert np.array(actual) == pytest.approx(expected, abs=0.04)
+
+
+@pytest.mark.parametrize("size", [165, 3520, 100_000])
+def test_outer_bins_are_narrow_despite_ties(size):
+    scores = 1 / (1 + np.exp(np.random.default_rng(0).normal(size=2 * size)))
+
+    counts = build_subgroups(scores, np.arange(2 * size) % 2)[""].negative.counts
+
+    assert max(counts[0], counts[-1]) <= max(MINIMUM, size / 250)

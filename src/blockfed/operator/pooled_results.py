@@ -44,7 +44,8 @@ def describe_method(results: Iterable[PooledResult]) -> str:
         "The figures are estimates from the sites' histograms. The binning range, in parentheses "
         "for the sensitivity, has every value that those allow; the interval covers only the "
         "sampling of independent examples. Each site rounds its counts, and omits a class or a "
-        "subgroup with too few examples. An omitted class also biases the calibration."
+        "subgroup with too few examples. An omitted class also biases the calibration. "
+        "With under 300 examples of a class at each site, the AUC can be too high."
     )
 
 

@@ -5,6 +5,7 @@ Every count is a multiple of the minimum, so no sum or difference of counts is a
 
 import logging
 import math
+from bisect import bisect
 from dataclasses import dataclass
 from itertools import pairwise
 from typing import Any, Self
@@ -15,7 +16,6 @@ from numpy.typing import NDArray
 from blockfed.errors import BlockfedError
 from blockfed.model.schema import format_names
 from blockfed.model.scores import (
-    MAX_BIN_COUNT,
     MAX_SUBGROUP_COUNT,
     NO_SUBGROUP,
     ClassHistograms,
@@ -26,6 +26,9 @@ from blockfed.model.scores import (
 from blockfed.site.privacy.policy import PolicyFile, TooFewExamplesError
 
 MAX_NAME_LENGTH = 80
+# The widths double from each end, so there are at most 2 * 5 further bins, and 32 are allowed.
+INNER_BIN_COUNT = 20
+OUTER_WIDTH_RATIO = 16
 
 logger = logging.getLogger(__name__)
 
@@ -139,26 +142,30 @@ def _build_histogram(
 ) -> Histogram:
     """Count `positions` as `unit_count` units of `minimum`, in bins of `min_unit_count` or more."""
     values, counts = np.unique(positions, return_counts=True)
-    ranks, example_count = np.append(0, counts.cumsum()), len(positions)
-    levels = ranks * (unit_count / example_count)
+    ranks = np.append(0, counts.cumsum())
+    levels = ranks * (unit_count / len(positions))
     units = np.rint(levels).astype(int)
-    min_unit_count = max(min_unit_count, math.ceil(unit_count / MAX_BIN_COUNT))
-    starts = [0]  # the index in `values` of each bin
-    for unit in np.unique(units[units <= unit_count - min_unit_count]):
-        indexes = np.flatnonzero(
-            (units == unit)
-            & (ranks >= ranks[starts[-1]] + minimum)
-            & (ranks <= example_count - minimum)
-        )
-        if len(indexes) and unit >= units[starts[-1]] + min_unit_count:
-            starts.append(int(indexes[np.abs(levels[indexes] - unit).argmin()]))
-    modes, spans = {}, list(pairwise([*starts, len(values)]))
+    inner_width = math.ceil(unit_count / INNER_BIN_COUNT)
+    outer_width = max(min_unit_count, math.ceil(inner_width / OUTER_WIDTH_RATIO))
+
+    def is_bin_allowed(start: int, stop: int) -> bool:
+        distance = min(units[start], unit_count - units[stop])
+        width = max(outer_width, min(inner_width, distance))
+        return bool(units[stop] - units[start] >= width and ranks[stop] - ranks[start] >= minimum)
+
+    # The tails decide the AUC, so their edges are selected first, and their bins are narrower.
+    cuts = [0, len(values)]  # indexes in `values`
+    for cut in np.lexsort((abs(levels - units), units, np.minimum(units, unit_count - units))):
+        index = bisect(cuts, cut, 1, len(cuts) - 1)
+        if is_bin_allowed(cuts[index - 1], cut) and is_bin_allowed(cut, cuts[index]):
+            cuts.insert(index, int(cut))
+    modes, spans = {}, list(pairwise(cuts))
     for index, (start, stop) in enumerate(spans):
         largest = start + counts[start:stop].argmax()
         if counts[largest] >= minimum and 2 * counts[largest] > ranks[stop] - ranks[start]:
             modes[index] = int(values[largest])
     return Histogram(
-        edges=tuple(_select_edge(int(values[i - 1]), int(values[i])) for i in starts[1:]),
+        edges=tuple(_select_edge(int(values[i - 1]), int(values[i])) for i in cuts[1:-1]),
         counts=tuple(int(units[stop] - units[start]) * minimum for start, stop in spans),
         modes=modes,
     )
