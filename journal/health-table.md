@@ -55,6 +55,7 @@ A worker that is only below 70% is measured again between rounds, when all are i
 
 In the trace of such a round, the resend took 2 s. The rest was serial batches afterwards.
 
+That cap alone let a very slow worker stay for good if its peers had never been busy, as one schedule of the deterministic simulation showed. So the reference is at least a fifth of the probes' rate.
 A limit of 35% missed a link that is exactly three times slower, because the probes' own bytes count twice for a moment.
 An idle time of 2 s let the worker return during a slow download, which restarted it.
 

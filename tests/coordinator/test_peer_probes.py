@@ -267,6 +267,17 @@ def test_last_busy_worker_is_not_compared_with_the_probes_of_idle_ones():
     assert run_group(scenario) == (math.inf, True)
 
 
+def test_very_slow_worker_is_suspended_although_its_peers_have_never_been_busy():
+    async def scenario(group):
+        group.demands = dict.fromkeys(group.demands, 0) | {"c": FULL_RATE}
+        group.capacities["c"] = FULL_RATE / 50
+        for name in "abdef":
+            group.pool.members[name].ingress.peak_bytes_per_second = FULL_RATE / 50
+        return await measure_exclusion_seconds(group, "c")
+
+    assert run_group(scenario) < 7
+
+
 @pytest.mark.parametrize(("factor", "seconds"), [(4, 4), (100, 2)])
 def test_brief_dip_of_a_workers_rate_suspends_nobody(factor, seconds):
     async def scenario(group):

@@ -25,6 +25,7 @@ from blockfed.server.coordinator.rules.health import HealthTable, Link, WorkerHe
 
 # Of its peers' rate. Above it, work stealing costs less than the resends after a suspension.
 MAX_SLOW_RATIO = 0.4
+MAX_IDLE_SPEEDUP = 5  # of a worker's rate in a probe over that under load, as seen at full size
 MAX_QUEUED_RATIO = 0.45  # of the median rate of one stream
 MAX_IDLE_SLOW_RATIO = 0.5  # healthy machines differ by a factor of 2
 MIN_RECOVERED_RATIO = 0.7
@@ -122,7 +123,7 @@ def compute_speed(
         # A probe of an idle worker is far faster than hundreds of streams at a busy one.
         others = (other for other in table.workers.values() if other not in candidates)
         peak_rate = statistics.median_high(other.ingress.peak_bytes_per_second for other in others)
-        reference_rate = min(reference_rate, peak_rate) or reference_rate
+        reference_rate = min(reference_rate, max(peak_rate, reference_rate / MAX_IDLE_SPEEDUP))
     return own_rate / reference_rate
 
 
