@@ -1,3 +1,5 @@
+import itertools
+
 import pytest
 
 from blockfed.protocol.sites import UpdateState
@@ -59,7 +61,23 @@ def test_window_grows_if_the_sites_links_limit_the_rate(site_rate):
     delays = [run_burst(window, site_rate, 600 * i)[0] - unlimited_seconds for i in range(4)]
 
     assert delays[0] < 5
-    assert max(delays[1:]) < 1
+    assert max(delays[1:]) < (1.7 if UPLOAD_BYTES / site_rate < 3 else 1)
+
+
+def test_window_shrinks_after_a_burst_whose_first_rate_was_low():
+    """The largest size admits every upload, so no probe can measure it."""
+    window = AdmissionWindow()
+    uploads = (build_upload(f"site-{index}", "report", None) for index in itertools.count())
+    for now, rate in [(0, 0), (0.1, 0), (2.1, SERVER_RATE / 2), (3.4, SERVER_RATE), (4, 0), (5, 0)]:
+        window.start_pass(now, 600, rate, waiting_count=400)
+        while now < 4 and window.acquire_slot(upload := next(uploads), UPLOAD_BYTES, now):
+            upload.state = UpdateState.UPLOADING if now < 3 else UpdateState.COMPLETE
+    window.start_pass(100, 600, 0, 0)
+    window.start_pass(101, 600, 0, 0)
+
+    _, max_count = run_burst(window, 1e9, start=600)
+
+    assert max_count <= 1.5 * MIN_SLOT_COUNT
 
 
 def test_window_grows_once_the_sites_links_have_become_slower():

@@ -45,7 +45,7 @@ class AdmissionWindow:
     def __init__(self) -> None:
         self.is_delaying = False  # the last pass left an upload waiting for a slot
         self._min_size = MIN_SLOT_COUNT
-        self._scale = 1  # of that size, a power of 2
+        self._scale = self._probed_scale = 1  # of that size, a power of 2
         self._rates: dict[int, float] = {}  # by scale, in bytes per second
         self._slots: dict[PendingUpload, _Slot] = {}
         self._memory_fraction = 0.0  # of all slots
@@ -125,7 +125,7 @@ class AdmissionWindow:
         if self._is_rate_low:
             self._rates.clear()
         self._rates[self._scale] = max(rate, RATE_DECAY * self._rates.get(self._scale, 0))
-        self._probe_count += 1
+        self._probe_count, self._probed_scale = self._probe_count + 1, self._scale
         if rate and self._slots:
             self._upload_seconds = sum(slot.size_bytes for slot in self._slots.values()) / rate
         if self._probe_count % TRIAL_PROBE_COUNT == 0:
@@ -140,4 +140,4 @@ class AdmissionWindow:
         """The smaller size's rate may be that of cold connections, so it is measured again."""
         self._probe_at = math.inf
         if self._upload_seconds < MAX_SHORT_UPLOAD_SECONDS:
-            self._scale = max(self._scale // 2, 1)
+            self._scale = max(min(self._scale, self._probed_scale // 2), 1)
