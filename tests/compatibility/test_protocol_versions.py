@@ -4,8 +4,8 @@ import json
 import subprocess
 import tomllib
 from pathlib import Path
+from types import SimpleNamespace
 
-import h11
 import pytest
 
 from blockfed import RefusalReason, RequestError
@@ -74,7 +74,7 @@ def test_caller_before_the_previous_release_is_refused(version, release):
 def test_peers_without_a_version_get_a_permanent_error_that_names_the_upgrade(caplog):
     address = Address(node="replica-0", host="localhost", port=1)
     with pytest.raises(RequestError, match=r"server replica-0 .* 0\.1\.0 .* upgrade it") as raised:
-        check_server_version(address, h11.Response(status_code=404, headers=[]))
+        check_server_version(address, SimpleNamespace(headers={}))
     assert raised.value.is_permanent
     for _ in range(2):
         with pytest.raises(RequestError, match=r"site st-anne .* 0\.1\.0 .* upgrade it"):

@@ -84,6 +84,8 @@ class MemoryStream:
     def start_watching(self, callback):
         pass
 
+    watch_disconnection = start_watching
+
     def stop_watching(self):
         pass
 
