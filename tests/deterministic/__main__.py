@@ -15,6 +15,7 @@ from tests.deterministic.delegated import run_delegated_schedule
 from tests.deterministic.masked import run_masked_schedule
 from tests.deterministic.quarantine import run_quarantine_schedule
 from tests.deterministic.regions import run_region_schedule
+from tests.deterministic.residuals import run_residual_schedule
 from tests.deterministic.revalidation import run_revalidation_schedule
 from tests.deterministic.schedule import run_schedule
 from tests.deterministic.steering import run_steering_schedule
@@ -46,6 +47,7 @@ def main():
     parser.add_argument("--degraded", action="store_true", help="see degraded.py")
     parser.add_argument("--delegated", action="store_true", help="see delegated.py")
     parser.add_argument("--masked", action="store_true", help="see masked.py")
+    parser.add_argument("--residuals", action="store_true", help="see residuals.py")
     parser.add_argument("--revalidation", action="store_true", help="see revalidation.py")
     parser.add_argument("--quarantine", action="store_true", help="see quarantine.py")
     parser.add_argument("--steering", action="store_true", help="see steering.py")
@@ -55,6 +57,7 @@ def main():
     run = run_degraded_schedule if arguments.degraded else run
     run = run_delegated_schedule if arguments.delegated else run
     run = run_masked_schedule if arguments.masked else run
+    run = run_residual_schedule if arguments.residuals else run
     run = run_revalidation_schedule if arguments.revalidation else run
     run = run_quarantine_schedule if arguments.quarantine else run
     run = run_steering_schedule if arguments.steering else run

@@ -28,6 +28,7 @@ from blockfed.testing.faults.chunk_files import (
 from blockfed.testing.history import events
 from blockfed.testing.history.events import OPERATOR
 from blockfed.testing.history.ternary import list_lost_chunks
+from tests.deterministic.network import MessageFaults
 
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _parse_file = functools.lru_cache(1024)(parse_file)
@@ -73,7 +74,8 @@ class Auditor:
         self._last_batch_ids = {}  # by group name, of the batches in the store
         self._head_chunks = {}  # by worker ID: those whose head accumulator it is known to hold
         self._backed_up_batch_ids = set()  # those of a fold with a backup
-        self._residual_holders = {}  # by digest: the workers that held it when they replied
+        self._residual_holders = {}  # by digest and worker: its process, and since when
+        self._message_faults_at = -1  # when messages were last faulty
         self._damaged_sizes = {}  # by node and path
         cluster.fabric.step_observers.append(self._observe_step)
         cluster.consensus.write_observers.append(self._observe_write)
@@ -221,6 +223,8 @@ class Auditor:
         return chained_steps | {chunk.step.digest for chunk in chunks if chunk.step}
 
     def _observe_step(self, step, is_reply, caller, callee, message):
+        if self._cluster.fabric.faults != MessageFaults():
+            self._message_faults_at = self._cluster.scheduler.now
         if step == VOTE.path and not is_reply:
             self._candidates[message.record.digest] = message.record
             self._exempt_files.setdefault(callee, {}).setdefault(message.record.digest, [])
@@ -231,7 +235,8 @@ class Auditor:
         elif step in (FINALIZE.path, VERIFY_STEPS.path) and is_reply:
             for residuals in callee.service._residuals._residuals.values():
                 for residual in residuals.values():
-                    self._residual_holders.setdefault(residual.digest, set()).add(callee)
+                    holders = self._residual_holders.setdefault(residual.digest, {})
+                    holders.setdefault(callee, (callee.loop, self._cluster.scheduler.now))
 
     def _check_accumulators(self, node):
         """A running worker never deletes an accumulator that the store names as a head."""
@@ -352,12 +357,27 @@ class Auditor:
         """Return the residuals that the voters need: all but the new ones that two workers hold."""
         if chunks := list_lost_chunks(self._cluster.federation.layout, record.ledger):
             number = record.manifest.number
-            self._workload.record(events.ResidualLoss, OPERATOR, number=number, chunks=chunks)
+            self._workload.record(
+                events.ResidualLoss, OPERATOR, number=number, chunks=chunks, is_audited=True
+            )
             if not (self.is_void_justified or self.faulty_regions):
                 self._fail("store", f"P10: version {number} lost residuals with one failed node")
+            for block, positions in record.ledger.lost_residuals.items():
+                for position in positions:
+                    digest = parent.manifest.blocks[block].chunks[position].residual_digest
+                    holders = self._residual_holders.get(digest, {}).items()
+                    if len(holders) < 2 or not all(self._has_failed(n, *s) for n, s in holders):
+                        detail = f"{digest} is lost, although a healthy worker held it"
+                        self._fail("store", f"P10: in version {number}, {detail}")
         new_digests = record.residual_digests - (parent.residual_digests if parent else set())
         held_digests = {d for d in new_digests if len(self._residual_holders.get(d, ())) > 1}
         return record.residual_digests - held_digests
+
+    def _has_failed(self, node, loop, held_at):
+        """Return whether the process `loop` has ended, paused or lost messages since `held_at`."""
+        blocked_links = self._cluster.fabric.blocked_until.items()
+        ends = [until for link, until in blocked_links if node in link]
+        return loop.is_dead or max(loop.paused_until, self._message_faults_at, *ends) >= held_at
 
     def _record_content(self, manifest, contents):
         """Give the history checker the version's values, even if no site ever fetches it."""

@@ -8,7 +8,6 @@ from random import Random
 import pytest
 
 from blockfed.codec.kernels import decode_values, encode_values, view_bytes, view_values
-from blockfed.model.config import EncodingConfig, EncodingSettings
 from blockfed.model.record import compute_digest
 from blockfed.protocol import replicas, workers
 from blockfed.server.replica import chunk_writer
@@ -18,20 +17,10 @@ from blockfed.server.replica.version_store import VersionStore
 from blockfed.server.worker import finalizer
 from blockfed.server.worker.cache import DeferredChunk
 from blockfed.server.worker.step_verifier import StepVerifier
-from tests.deterministic.cluster import SYNC_STEP
 from tests.deterministic.config import draw_config
 from tests.deterministic.invariants import Auditor
+from tests.deterministic.residuals import COMMIT_STEPS, select_download
 from tests.deterministic.schedule import run_schedule
-from tests.deterministic.store import STATE_STEP
-
-COMMIT_STEPS = [
-    workers.FINALIZE.path,
-    workers.READ_RESULTS.path,
-    workers.VERIFY_STEPS.path,
-    replicas.VOTE.path,
-    SYNC_STEP,
-    STATE_STEP,
-]
 
 
 @pytest.fixture(autouse=True)
@@ -69,10 +58,8 @@ def silent_decay(monkeypatch):
 def run_scenario(
     scenario, download="int8", worker_count=3, seed=0, features=(), steps=COMMIT_STEPS
 ):
-    config = draw_config(Random(0))
-    probe = config.probe.replace(replica_count=3, encodings=EncodingConfig(download=download))
-    settings = config.settings.replace(encodings=EncodingSettings(download=download))
-    config = replace(config, probe=probe, settings=settings, worker_count=worker_count)
+    config = select_download(draw_config(Random(0)), download)
+    config = replace(config, probe=config.probe.replace(replica_count=3), worker_count=worker_count)
     return run_schedule(seed, features, steps, config=config, scenario=scenario)
 
 

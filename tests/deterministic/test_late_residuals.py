@@ -6,12 +6,12 @@ from itertools import product
 
 import pytest
 
-from blockfed.protocol import replicas, workers
+from blockfed.protocol import workers
+from blockfed.server.coordinator.rounds import reduction
 from blockfed.server.coordinator.rules import seal
 from blockfed.server.worker.step_verifier import StepVerifier
-from tests.deterministic.test_commit_faults import COMMIT_STEPS, run_scenario
-
-RESIDUAL_STEPS = [*COMMIT_STEPS, replicas.STORE_RESIDUALS.path, workers.READ_RESIDUALS.path]
+from tests.deterministic.residuals import RESIDUAL_STEPS
+from tests.deterministic.test_commit_faults import run_scenario
 
 
 def count_disks(simulation, digest):
@@ -38,7 +38,7 @@ async def wait_for_residuals(simulation):
     simulation.cluster.consensus.write_observers.append(observe_write)
     digests = await committed
     assert not any(count_disks(simulation, digest) for digest in digests)
-    return {digest: simulation.auditor._residual_holders[digest] for digest in sorted(digests)}
+    return {digest: set(simulation.auditor._residual_holders[digest]) for digest in sorted(digests)}
 
 
 def test_residuals_reach_every_replica_after_the_commit():
@@ -112,6 +112,20 @@ def test_checker_reports_a_loss_that_no_ledger_records(monkeypatch):
     monkeypatch.setattr(seal.RoundSnapshot, "build_version", omit_losses)
 
     assert "the mean plus the residual" in str(run_scenario(scenario, "ternary").failures)
+
+
+def test_auditor_reports_the_loss_of_a_residual_whose_holder_is_healthy(monkeypatch):
+    async def drop_residuals(context):
+        return context.state_store.round.parent.residual_digests
+
+    async def scenario(simulation):
+        simulation.auditor.is_void_justified = True
+        await simulation.wait_for_progress()
+        await simulation.wait_for_progress()
+
+    monkeypatch.setattr(reduction, "find_lost_residuals", drop_residuals)
+
+    assert "although a healthy worker held it" in str(run_scenario(scenario, "ternary").failures)
 
 
 def test_auditor_reports_an_omitted_residual_that_only_its_owner_holds(monkeypatch):

@@ -13,6 +13,7 @@ from blockfed.testing.history.events import (
     LatestRead,
     Outcome,
     Persist,
+    ResidualLoss,
     Resume,
     Retry,
     Scan,
@@ -130,6 +131,20 @@ def test_hold_needs_two_lost_workers_and_a_member_that_cannot_resend(
     events, later_events, promises
 ):
     assert check_round([10] * 3, is_held=True, events=events, later_events=later_events) == promises
+
+
+@pytest.mark.parametrize(
+    ("events", "later_events", "promises"),
+    [
+        pytest.param(LOSS, [], set(), id="both_workers"),
+        pytest.param([OWNER_LOSS, OWNER_LOSS], [], {"P10"}, id="one_worker"),
+        pytest.param([OWNER_LOSS], [BACKUP_LOSS], {"P10"}, id="second_after_the_commit"),
+    ],
+)
+def test_lost_residual_needs_faults_of_two_workers(events, later_events, promises):
+    claim = ResidualLoss(actor=OPERATOR, number=4, chunks={("trunk", 0)})
+
+    assert check_round([10] * 3, events=events, later_events=[*later_events, claim]) == promises
 
 
 def test_plaintext_update_at_a_server_is_reported():

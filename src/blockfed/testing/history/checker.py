@@ -6,6 +6,7 @@ from blockfed.testing.history.acceptance import check_acceptances
 from blockfed.testing.history.contributions import (
     Contributions,
     check_counted_updates,
+    check_residual_losses,
     check_rounds,
     decode_contributions,
 )
@@ -58,6 +59,7 @@ def check_promises(history: History, contributions: Contributions) -> list[Viola
         *contributions.violations,
         *check_counted_updates(history, contributions),
         *check_rounds(history, contributions),
+        *check_residual_losses(history),
         *check_isolations(history, contributions),
         *check_pauses(history),
         *check_finishes(history),

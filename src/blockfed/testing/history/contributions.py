@@ -10,7 +10,7 @@ from itertools import pairwise
 import numpy as np
 
 from blockfed.protocol.errors import RefusalReason
-from blockfed.testing.history.events import ResidualLoss, Submit
+from blockfed.testing.history.events import Fault, ResidualLoss, Submit
 from blockfed.testing.history.index import History, UpdateKey, Violation
 from blockfed.testing.history.masking import fit_staleness, may_withhold_sum
 from blockfed.testing.history.probe import MAX_WEIGHT_SHARE, Probe, SlotContent
@@ -210,6 +210,22 @@ def check_counted_updates(history: History, contributions: Contributions) -> Ite
             if missing_blocks := sorted(expected_blocks - blocks):
                 detail = f"{key} is in {sorted(blocks)} but not in the advanced {missing_blocks}"
                 yield Violation("P6", f"version {number}: {detail}")
+
+
+def check_residual_losses(history: History) -> Iterator[Violation]:
+    """A loss needs faults of two workers, between the parent's round and its own commit."""
+    for loss in history.get_events(ResidualLoss):
+        commits = [event for number, event in history.acknowledgements if number >= loss.number]
+        workers = {
+            worker
+            for fault in history.get_events(Fault)
+            if history.find_max_latest_number(fault) >= loss.number - 2
+            and not any(commit.precedes(fault) for commit in commits)
+            for worker in fault.workers
+        }
+        if len(workers) < 2 and not loss.is_audited:
+            detail = f"version {loss.number} lost residuals after faults of only {sorted(workers)}"
+            yield Violation("P10", detail)
 
 
 def check_rounds(history: History, contributions: Contributions) -> Iterator[Violation]:

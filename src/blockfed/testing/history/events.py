@@ -204,6 +204,8 @@ class ResidualLoss(BaseEvent):
     kind: Literal["residual_loss"] = "residual_loss"
     number: int
     chunks: frozenset[tuple[str, int]]  # each a block, and a position among its parameter chunks
+    # A simulation has checked the faults of their workers. Otherwise `Fault` events must show them.
+    is_audited: bool = False
 
 
 class Pause(BaseEvent):
