@@ -61,7 +61,7 @@ def test_window_grows_if_the_sites_links_limit_the_rate(site_rate):
     delays = [run_burst(window, site_rate, 600 * i)[0] - unlimited_seconds for i in range(4)]
 
     assert delays[0] < 5
-    assert max(delays[1:]) < (1.7 if UPLOAD_BYTES / site_rate < 3 else 1)
+    assert max(delays[1:]) < (2.1 if UPLOAD_BYTES / site_rate < 3 else 1)
 
 
 def test_window_shrinks_after_a_burst_whose_first_rate_was_low():
@@ -78,6 +78,16 @@ def test_window_shrinks_after_a_burst_whose_first_rate_was_low():
     _, max_count = run_burst(window, 1e9, start=600)
 
     assert max_count <= 1.5 * MIN_SLOT_COUNT
+
+
+def test_trial_that_admits_the_rest_of_a_burst_is_not_repeated():
+    window = AdmissionWindow()
+    window.set_worker_count(29)
+
+    max_counts = [run_burst(window, 1e9, 600 * index)[1] for index in range(6)]
+
+    assert max_counts[0] > 2 * 116
+    assert max(max_counts[1:]) <= 1.5 * 116
 
 
 def test_window_grows_once_the_sites_links_have_become_slower():

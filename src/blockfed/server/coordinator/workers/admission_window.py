@@ -24,7 +24,8 @@ FIRST_PROBE_SECONDS = 2  # of a burst, whose connections must open first
 PROBE_SECONDS = 1.25  # until the ingest rate reflects a new size
 RATE_DECAY = 0.9  # of a size's highest rate, with each probe at that size
 MIN_RATE_FRACTION = 0.4  # of that rate; two lower ones show that the sites or workers have changed
-TRIAL_PROBE_COUNT = 32  # after which the other sizes are measured again
+MIN_USED_FRACTION = 0.75  # of the slots, for a probe while no upload waits
+TRIAL_PROBE_COUNT = 128  # after which the other sizes are measured again
 MAX_SHORT_UPLOAD_SECONDS = 3  # a burst of shorter ones first tries half the size, at little cost
 # A slow or stalled upload frees its slot after twice the mean duration, within these limits.
 MIN_SLOT_SECONDS, MAX_SLOT_SECONDS = 2.0, 16.0
@@ -67,7 +68,7 @@ class AdmissionWindow:
         is_blocked: bool = False,  # the last pass left an upload waiting for staging space
     ) -> None:
         """Free the ended slots, and adapt the window to the workers' ingest `rate` in bytes/s."""
-        if not (self.is_delaying or is_blocked):
+        if not (self.is_delaying or is_blocked or self._is_trial_running()):
             if self._probe_at < math.inf and not self._slots:
                 self._end_burst()
             elif self._probe_at < math.inf:  # the rate of a partly used window says nothing
@@ -111,6 +112,15 @@ class AdmissionWindow:
         self._memory_fraction += memory_fraction
         self._waiting_count -= 1
         return True
+
+    def _is_trial_running(self) -> bool:
+        """A trial that admits the rest of a burst must be measured, or each burst repeats it."""
+        return (
+            self._scale > self._probed_scale
+            and self._probe_at < math.inf
+            and self._upload_seconds < MAX_SHORT_UPLOAD_SECONDS  # longer ones keep the larger size
+            and len(self._slots) >= MIN_USED_FRACTION * self._scale * self._min_size
+        )
 
     def _is_sufficient(self, scale: int) -> bool:
         """Return whether twice `scale` was tried, and gained too little."""
