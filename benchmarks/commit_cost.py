@@ -4,7 +4,8 @@
 
 One real client trains every value, and checks each version against its own update. Sizes are in
 units of the model's float32 size. `in_commit` ends with the commit; `in_round` also covers the
-deferred snapshots. The script uses only the public API, so it also runs on earlier releases.
+deferred snapshots, verification and residuals. The script uses only the public API, so it also runs
+on earlier releases.
 """
 
 import argparse

@@ -23,7 +23,7 @@ the last upload. Workers keep their results, and the commit's `finalize` takes 0
 
 The commit's vote first skipped reading back the chunks that an early vote had written in the last 60 s. A seeded
 schedule flipped a bit in that interval, and a version committed with one intact copy. Now early votes read nothing
-back, and the commit's vote reads everything that it reuses.
+back, and the commit's vote reads everything that it reuses. Since [0.5.0](commit-path.md), it reads only the steps.
 
 ## Result
 
