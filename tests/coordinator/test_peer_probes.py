@@ -327,6 +327,20 @@ def test_first_failure_of_a_cut_link_suspends_the_end_at_fault(machines, cut_lin
     assert run_group(scenario, machines=machines) == expected_names
 
 
+def test_lasting_cut_suspends_the_same_end_for_ever_longer():
+    async def scenario(group):
+        group.cut_link("a", "b")
+        suspensions = []
+        for owner, backup in ("ab", "ba", "ab"):
+            group.failed_backups = {owner: backup}
+            await group.fail_folds()
+            name = group.list_excluded_names()
+            suspensions.append((name, round(await measure_exclusion_seconds(group, "", 600))))
+        return suspensions
+
+    assert run_group(scenario) == [("b", 20), ("b", 80), ("b", 320)]
+
+
 @pytest.mark.parametrize("symptom", ["failed_transfer", "timeout", "late_replies"])
 def test_worker_that_waits_for_its_slow_backup_is_not_suspended(symptom):
     async def scenario(group):

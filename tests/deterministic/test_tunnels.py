@@ -1,12 +1,13 @@
 """A third region's replica relays what a cut link would carry, where the sites' policies allow."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
 from blockfed.protocol import workers
 from tests.deterministic import test_mask_outage_links as mask_outage
-from tests.deterministic.regions import REGIONS
+from tests.deterministic.regions import REGIONS, create_region_config, run_with_regions
 from tests.deterministic.test_accepted_updates import close_round
 from tests.deterministic.test_group_faults import accept_all_sites, get_context, list_workers
 from tests.deterministic.test_masked_rounds import get_hold_reasons
@@ -142,3 +143,17 @@ def test_cut_link_spares_the_only_region_that_reaches_the_mask_service():
     mask_outage.run_masked_scenario(scenario, 10)
 
     assert commit_counts[0] > 0
+
+
+def test_long_round_trip_is_no_cut_link_at_a_short_worker_timeout():
+    config = create_region_config()
+    config = replace(config, cluster=config.cluster.replace(worker_timeout_seconds=1.5))
+
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        await simulation.wait_for_progress()
+
+    result = run_with_regions(0, config, scenario)
+
+    assert not result.failures, result.format_report()
+    assert not [event for event in result.trace if "cannot reach each other" in str(event)]

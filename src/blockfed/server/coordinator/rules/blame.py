@@ -6,9 +6,9 @@ ends, and a full link stalls healthy streams. So, in this order:
 1. A worker that receives at under 40% of its peers' rate is suspended for the rest of the round's
    transfers. It returns with a share that fits its rate. One that is below 70% of it under
    load is measured again between two rounds, and gets such a share if it is below half.
-2. If a probe of the failed link fails too, the end with more failed links is suspended: one process
-   for 5 s, or a machine with several failed processes for 20 s. Each repetition takes four times
-   as long, up to 10 minutes.
+2. If a probe of the failed link fails too, the end with more failed links is suspended for 20 s:
+   one process, or a machine with several failed ones. Each repetition takes four times as long, up
+   to 10 minutes.
 3. Otherwise the step is repeated. Only a second complaint within two minutes suspends the worker,
    or a fifth if its link is full.
 
@@ -96,6 +96,8 @@ def assign_blame(table: HealthTable, complaint: Complaint, probed_at: float, now
     score = CONGESTED_COMPLAINT_SCORE if is_congested else 1
     if is_cleared and all(w.complaint_score + score < MAX_COMPLAINT_SCORE for w in blame.workers):
         return Blame(blame.workers, complaint_score=score)
+    if is_probed and is_link_broken and blame.faults:  # an early retry would only time out
+        return blame._replace(faults=[*blame.faults, Fault.FAILED_MACHINE])
     return blame
 
 
@@ -193,9 +195,11 @@ def _blame_link_end(table: HealthTable, complaint: Complaint, now: float) -> Bla
     def count_partner_machines(end: WorkerHealth) -> int:
         return len({pair.target.machine for pair in list_failures(end)})
 
-    def rank_end(end: WorkerHealth) -> tuple[int, int, int]:
+    def rank_end(end: WorkerHealth) -> tuple[int, int, float, int]:
         partner_count = sum(pair.source == end.info for pair in pairs)
-        return count_partner_machines(end), partner_count, end.link_failure_count
+        # The same end each time, so that its suspensions grow.
+        suspended_seconds = table.get_suspension(end).duration_seconds
+        return count_partner_machines(end), partner_count, suspended_seconds, end.link_failure_count
 
     def blame_machine(end: WorkerHealth) -> Blame:
         workers = table.list_machine_workers(end.info.machine)

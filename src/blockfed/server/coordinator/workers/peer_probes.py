@@ -24,6 +24,7 @@ from blockfed.server.coordinator.rules.health import (
 PEER_COUNT = 2  # that probe one worker, because one of them may be slow itself
 REFERENCE_COUNT = 2  # of the workers whose rates are compared with it
 TIMEOUTS_PER_TEST = 3  # for a connection, its handshake and a request
+MIN_REMOTE_TIMEOUT_SECONDS = 1  # above any round trip between regions
 # As fractions of `worker_timeout`:
 RATE_PROBE_RATIO = 1 / 6
 REPLY_RATIO = 1 / 6  # beyond the probe's own duration
@@ -53,7 +54,7 @@ class PeerProber:
 
     async def test_link(self, link: Link) -> bool | None:
         """Return whether the target answers the source, or None if that is unknown."""
-        timeout = RATE_PROBE_RATIO * self._table.worker_timeout
+        timeout = max(RATE_PROBE_RATIO * self._table.worker_timeout, MIN_REMOTE_TIMEOUT_SECONDS)
         result = await self._request_probe(link, 0, timeout, TIMEOUTS_PER_TEST * timeout)
         return result.is_answered if result else None
 
