@@ -1,0 +1,1 @@
+# Rounds beside a slow, silent or cut-off server
