@@ -46,3 +46,11 @@ With 400 sites of 500 to 1,000 negatives, a report takes 0.5 kB. For one finding
 
 A pooled AUC can be written as a weighted mean of terms by site, but each term depends on the other sites' scores: when a shifted site is absent, every other term rises.
 So the leader keeps 32 quantiles of each histogram, and pools the common sites of two versions again. The rule that fills in an absent site's value does not apply.
+
+## An independent attempt to recover a small cell
+
+It succeeded. A site reported one finding in total and, under a second name, by subgroup. One patient's subgroup was omitted, so only the histogram of that patient's class
+differed: the label was recovered in 230 of 300 trials. A site now sends its total if the subgroups to omit have under 2k examples together.
+Merging them into the smallest sent subgroup would have mislabelled that one, and dropping further rows at random would average out over the versions.
+
+The same test found the AUC 0.010 to 0.019 too high on average for scores with few distinct values, at 5 sites with 80 examples of each class. That is open.

@@ -18,6 +18,10 @@ The options were compared by reasoning; only the chosen ones were built.
 | The store | A file of its own | `profile.json`: release 0.4.1 refuses unknown keys there. `policy.toml`: only the site changes it. |
 | The omission | Such a block is frozen for that site, so both loops and the dry run need no new case | Refusing the whole update would also stop the blocks that no token reaches. |
 
+An independent test removed the threshold all the same, in two ways: with a pilot of the same model whose table had another modality, and with `has_tokens = false`
+before a site's first fetch. The site took the operator's word, separately in each study. It now keeps each modality that any study has had with tokens, and its
+policy can name them. Only that key protects against an operator who never states them.
+
 ## Limits
 
 - A lost `thresholds.json` looks like an upgrade, so the site inherits the current thresholds and logs a warning. A value in the policy does not depend on it.

@@ -10,6 +10,7 @@ import pytest
 from blockfed import Client
 from blockfed.client.fetch import fetch_profile
 from blockfed.errors import BlockfedError
+from blockfed.site.privacy.score_histograms import ScoredExamples
 from tests.cluster.federation import TIMEOUT, Federation, add_noise
 
 # `close` warns instead, and `run_coroutine` is what gives the others their deadline.
@@ -36,8 +37,12 @@ def base(federation):
 
 
 def call_client(client, name, base, timeout):
+    scores, labels = [0.2, 0.8] * 20, [0, 1] * 20
     values = {
         "after": -1,
+        "examples": ScoredExamples.parse_arguments("finding", scores, labels),
+        "labels": labels,
+        "scores": scores,
         "base": base,
         "example_count": 100,
         "example_counts": {"fusion": 100},

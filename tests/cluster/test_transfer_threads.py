@@ -78,7 +78,8 @@ def test_close_ends_the_threads_during_a_transfer(federation):
     with Client(federation.enroll_site(["xray"])) as client:
         client.get_schema(TIMEOUT)
         threads = {t for t in threading.enumerate() if t.name == "blockfed-transfer"}
-        workers[0].pause()
+        for worker in workers:  # else the others take over its chunks, and the fetch ends
+            worker.pause()
         try:
             with pytest.raises(TimeoutError):
                 client.fetch_version(timeout=0.3)
@@ -86,7 +87,8 @@ def test_close_ends_the_threads_during_a_transfer(federation):
             with pytest.raises(BlockfedError, match="was closed"):
                 client.fetch_version(timeout=TIMEOUT, on_progress=lambda *_: schedule_close())
         finally:
-            workers[0].resume()
+            for worker in workers:
+                worker.resume()
 
     assert threads - earlier_threads
     for thread in threads - earlier_threads:

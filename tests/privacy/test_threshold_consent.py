@@ -2,6 +2,7 @@
 
 import asyncio
 
+import numpy as np
 import pytest
 
 from blockfed import Client, ConfigurationError, PolicyError
@@ -9,8 +10,10 @@ from blockfed.site.diagnostics.diagnosis import Diagnosis
 from blockfed.site.privacy.mask_setup import set_policy_value
 from blockfed.site.privacy.policy import read_policy
 from blockfed.site.privacy.threshold_consent import FILE_NAME
+from blockfed.testing import LocalCluster
 from tests.control.harness import run_command
 from tests.privacy.test_mixed_threshold import TIMEOUT_SECONDS, create_cluster, train_head
+from tests.support import write_init_inputs
 
 REMOVALS = [
     {"min_examples.head": 0},
@@ -114,3 +117,29 @@ def test_consent_for_a_study_that_the_policy_lacks_is_an_error(tmp_path):
 
     with pytest.raises(ConfigurationError, match="'head', which allowed_studies lacks"):
         read_policy(tmp_path)
+
+
+TEXT_CONFIG = """
+name = "text"
+modalities.report.has_tokens = {has_tokens}
+blocks = [{{ name = "encoder", tensors = ["*"], modalities = ["report"] }}]
+"""
+
+
+@pytest.mark.parametrize("source", ["another study", "the policy"])
+def test_study_that_denies_a_sites_tokens_gets_no_update(tmp_path, source):
+    tensors, is_known = {"weight": np.ones((8, 8), np.float32)}, source == "another study"
+    config = TEXT_CONFIG.format(has_tokens=str(is_known).lower())
+    with LocalCluster(*write_init_inputs(tmp_path, config, tensors), tmp_path, 1, 1) as cluster:
+        directory = cluster.enroll_site("site", ["report"])
+        with Client(directory) as client:
+            client.fetch_version(timeout=TIMEOUT_SECONDS)
+        inputs = write_init_inputs(tmp_path, TEXT_CONFIG.format(has_tokens="false"), tensors)
+        cluster.create_study("pilot", *inputs).enroll_sites({"site": ["report"]}, directory.parent)
+        policy = 'allowed_studies = ["pilot"]\n' + 'token_modalities = ["report"]' * (not is_known)
+        (directory / "policy.toml").write_text(policy)
+
+        with Client(directory, study="pilot") as client:
+            base = client.fetch_version(timeout=TIMEOUT_SECONDS)
+            with pytest.raises(PolicyError, match="this site's minimum is 16,384"):
+                client.submit_update(base, {"weight": tensors["weight"] + 1}, {"encoder": 20})

@@ -191,9 +191,7 @@ def test_shards_merge_into_one_report_and_a_later_run_reuses_their_sites(start_s
     assert report["verified"]
     assert (report["counted_site_count"], report["site_process_count"]) == (12, 2)
     assert read_report(start_simulation(*arguments))["rounds"][0]["version_number"] == 2
-    assert "tensors or encodings differ" in read_error(
-        start_simulation(*arguments, "--scale", 0.002)
-    )
+    assert "or encodings differ" in read_error(start_simulation(*arguments, "--scale", 0.002))
 
 
 def test_wrong_weight_on_the_server_fails_the_run(start_simulation, cluster):

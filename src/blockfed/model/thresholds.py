@@ -79,6 +79,12 @@ def list_token_modalities(settings: Settings) -> tuple[str, ...]:
     return tuple(name for name, config in settings.modalities.items() if config.has_tokens)
 
 
+def find_token_modalities(schema: Schema, stated_modalities: Collection[str]) -> set[str]:
+    """Return the modalities that have tokens by themselves, by a table or by a statement."""
+    sources = find_token_sources(schema, build_default_settings(stated_modalities))
+    return {name for source in sources if len(source) == 1 for name in source}
+
+
 def build_default_settings(token_modalities: Collection[str]) -> Settings:
     """Return the settings without anything by which an operator lowers or removes a threshold."""
     return Settings(

@@ -89,6 +89,9 @@ DEFAULT_POLICY = """\
 # other inputs. To accept it in one study alone, write { pilot = 2000 }.
 # min_threshold_examples = 2000
 
+# This site's modalities with text or codes. They keep that minimum even if a study denies them.
+# token_modalities = ["report"]
+
 # Example counts are rounded down to a multiple of this before they are sent. The default is 1.
 # round_counts_to = 10
 
@@ -150,6 +153,7 @@ class SitePolicy(Record):
     min_example_count: PositiveCount = 1
     min_cell_count: PositiveCount = 11
     # For all studies, or by study. None: see `threshold_consent.read_consent`.
+    token_modalities: tuple[str, ...] = ()  # that have words or codes, whatever a study says
     min_threshold_examples: ExampleCount | dict[StudyName, ExampleCount] | None = None
     round_counts_to: PositiveCount = 1
     allowed_lookup_tables: tuple[str, ...] = ()

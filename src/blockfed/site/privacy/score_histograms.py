@@ -95,6 +95,14 @@ def build_histograms(examples: ScoredExamples, minimum: int) -> dict[str, ClassH
         raise BlockfedError(
             f"{examples.finding!r} has {len(sent_names)} subgroups, above {MAX_SUBGROUP_COUNT}"
         )
+    if sent_names and 0 < sizes[sizes < 2 * minimum].sum() < 2 * minimum:
+        # They would be the difference between this report and one without subgroups.
+        message = (
+            "the scores of %r are sent without subgroups, because those with under %d examples "
+            "are too few to omit; merge them into other subgroups"
+        )
+        logger.warning(message, examples.finding, 2 * minimum)
+        return {NO_SUBGROUP: _build_classes(examples.positions, examples.labels, minimum)}
     if sent_names and (omitted_count := len(names) - len(sent_names)):
         message = "the scores of %r omit %d subgroups with under %d examples, and keep %s"
         logger.warning(

@@ -3,6 +3,7 @@
 See journal/threshold-consent.md.
 """
 
+import contextlib
 import logging
 from collections.abc import Mapping
 from pathlib import Path
@@ -13,12 +14,17 @@ from blockfed.client.site_directory import SiteDirectory
 from blockfed.errors import ConfigurationError
 from blockfed.model.record import Record
 from blockfed.model.schema import Schema, format_names
-from blockfed.model.thresholds import PublishedThresholds, compute_default_thresholds
+from blockfed.model.thresholds import (
+    PublishedThresholds,
+    compute_default_thresholds,
+    find_token_modalities,
+)
 from blockfed.site.privacy.policy import SitePolicy, get_policy_path, read_policy
 from blockfed.storage.files import hold_file_lock
 from blockfed.storage.records import read_record, write_record
 
 FILE_NAME = "thresholds.json"
+MODALITY_FILE_NAME = "token-modalities.json"  # shared by all studies
 REMEDY = (
     "A lower threshold can reveal words of this site's records. To accept it, set "
     "min_threshold_examples"
@@ -33,6 +39,10 @@ class _StoredThresholds(Record):
     current: dict[str, int] = {}  # as of the last fetch
     defaults: dict[str, int] = {}  # the product's; no message lowers one
     inherited: dict[str, int] = {}  # they replace `defaults`, and never change
+
+
+class _TokenModalities(Record):
+    names: tuple[str, ...] = ()  # that any study has had with tokens
 
 
 class ThresholdConsent(NamedTuple):
@@ -97,6 +107,7 @@ def preview_consent(
 
 def record_thresholds(site_directory: Path, profile: Profile, *, is_upgrade: bool) -> None:
     """`is_upgrade`: the site has used this federation before, so a first record inherits."""
+    _record_token_modalities(site_directory, profile)
     if _merge_thresholds(site_directory, profile, is_upgrade) == _read_thresholds(site_directory):
         return
     with hold_file_lock((path := site_directory / FILE_NAME).with_suffix(".lock")):
@@ -127,13 +138,32 @@ def _read_thresholds(site_directory: Path) -> _StoredThresholds | None:
     return read_record(path, _StoredThresholds) if path.exists() else None
 
 
+def _read_token_modalities(site_directory: Path) -> set[str]:
+    path = SiteDirectory(site_directory).root / MODALITY_FILE_NAME
+    return set(read_record(path, _TokenModalities).names) if path.exists() else set()
+
+
+def _record_token_modalities(site_directory: Path, profile: Profile) -> None:
+    """The site's data is the same in every study, whatever that study's configuration says."""
+    stated_names = profile.thresholds.token_modalities if profile.thresholds else ()
+    names = find_token_modalities(profile.layout.schema, stated_names)
+    if not names <= _read_token_modalities(site_directory):
+        path = SiteDirectory(site_directory).root / MODALITY_FILE_NAME
+        with hold_file_lock(path.with_suffix(".lock")):
+            names |= _read_token_modalities(site_directory)
+            write_record(path, _TokenModalities(names=tuple(sorted(names))))
+
+
 def _merge_thresholds(
     site_directory: Path, profile: Profile, is_upgrade: bool
 ) -> _StoredThresholds | None:
     stored, published = _read_thresholds(site_directory), profile.thresholds
     if published is None:
         return stored
-    defaults = compute_default_thresholds(profile.layout.schema, published.token_modalities)
+    names = _read_token_modalities(site_directory).union(published.token_modalities)
+    with contextlib.suppress(ConfigurationError):  # it is raised before anything is sent
+        names.update(read_policy(site_directory).token_modalities)
+    defaults = compute_default_thresholds(profile.layout.schema, names)
     if stored is None:
         inherits = is_upgrade and not SiteDirectory(site_directory).further_study_name
         inherited = dict.fromkeys(defaults, 0) | published.min_examples if inherits else {}
