@@ -42,8 +42,13 @@ Without the hook on a layer's output gradient, such a head was declared. AdamW's
 | Compare 61 column sums in float64 | Chosen. The sums are linear, so they read every element and need no copy of the loaded values. They also replace the checksum that detects edits outside a step. |
 
 A gradient counts as zero if its cosine with that distance is above 0.9999. The first step after a load has no distance, so any gradient there counts, and a trained parameter is never compared again.
-`test_proximal_terms.py` covers six optimizers, with master weights, clipping and bfloat16. The comparison does not see a compiled step, a second penalty, or a center other than the loaded values,
-as after carried steps in the continuous loop. `labels` answers those.
+`test_proximal_terms.py` covers six optimizers, with master weights, clipping and bfloat16. The comparison does not see a compiled step, a second penalty, or a center other than the loaded values. `labels` answers those.
+
+The first version knew only the values at a round's first step. A model that tested it gave a head labels in one continuous round: its carried steps then separated those values from the version, each
+proximal gradient counted, and so caused the next carry, for about four more rounds. Now the version's sums are also taken while `on_version` has it loaded, and both centers last until the next version.
+Older centers must go, because repeating a step after a rollback has a gradient that points away from them.
+
+The same tester found that SIGTERM before a round's first `finish_step` or `submit` saved a placeholder's block for the next job, because no count had asked for rows yet. Such steps now go to `unsubmitted.safetensors`.
 
 A nonzero gradient no longer proves training, because no hook says whether the block was called, so the values must also differ from weight decay. In bfloat16 under Adam with
 `weight_decay=0.01`, one labeled step among 14 did not, and that head was left out.

@@ -118,14 +118,21 @@ Medians of one thread's CPU milliseconds, with a joined and a bare perceptron of
 | Listing the tensors | 0.36 | 0.08 | The list is kept while a native walk finds the same members. In Python, that walk left 0.18. |
 | The rest of `finish_step` | 0.30 | 0.18 | Repeated counts are validated once, and the signal handlers are read without an enum. |
 
-| `benchmarks.step_overhead`, three pairs each | Release 0.4.1 | Now |
+| `benchmarks.step_overhead` on that busy Xeon, three pairs each | Release 0.4.1 | Now |
 |---|---|---|
 | Without arguments | 83.9, 85.0, 85.3% | 91.7, 91.8, 91.9% |
 | `256 60` | 75.9, 76.8, 77.2% | 88.6, 89.2, 89.8% |
 | `--model bert` | 95.1, 95.3, 95.6% | 96.7, 96.9, 97.6% |
 | `--model resnet` | 92.4, 92.9, 93.8% | 95.2, 96.2, 96.9% |
 
-**The perceptron meets its target only at its default width, and the real models miss theirs by up to a point in the median.** Nothing was measured on a GPU.
+There, only the perceptron at its default width meets its target, and the others miss by up to a point. **On an idle AMD EPYC, all four meet theirs,** in three runs that alternated with 0.4.1. Nothing was measured on a GPU.
+
+| Median of each run | Release 0.4.1 | Now |
+|---|---|---|
+| Without arguments | 89.5, 90.3, 89.4% | 93.6, 93.8, 93.7% |
+| `256 60` | 81.5, 82.2, 80.4% | 91.8, 91.9, 92.2% |
+| `--model bert` | Not run | 98.3, 97.6, 98.2% |
+| `--model resnet` | Not run | 97.3, 97.8, 97.8% |
 
 - The prefetch alone took the hash of 14.3 MB from 0.94-0.98 ms to 0.72-0.75. A bare sum with that prefetch takes 0.62-0.68, so little remains there. Blocks of 512 bytes took 0.82-0.91.
 - A first test of the prefetch showed no gain. It had bound XXH3's baseline build, not the one that selects the instruction set.

@@ -74,7 +74,9 @@ def test_head_is_declared_only_with_a_label(optimizer_name, penalty_name, output
     assert declare_blocks([None] * 20) == {"body"}  # without a call
 
 
-def test_steps_after_a_snapshot_are_not_carried(tmp_path):
+@pytest.mark.parametrize("has_callback", [True, False])
+def test_steps_after_a_snapshot_are_carried_only_with_a_label(tmp_path, has_callback):
+    """The center is the whole version, or without `on_version` the merged values."""
     paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
     paths[0].write_text(CONFIG)
     write_initial_model(model := build_model(), paths[1], paths[0])
@@ -84,10 +86,14 @@ def test_steps_after_a_snapshot_are_not_carried(tmp_path):
         centers[:] = copy_parameters(model)
 
     with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
-        options = {"steps_per_round": 4, "on_version": copy_version, "timeout": TIMEOUT}
+        options = {"steps_per_round": 4, "on_version": copy_version if has_callback else None}
         directory = cluster.enroll_site(uuid.uuid4().hex)
-        with join_continuously(model, directory, {"examples": 100}, **options) as site:
-            for has_label in (False, False, True):
+        with join_continuously(
+            model, directory, {"examples": 100}, timeout=TIMEOUT, **options
+        ) as site:
+            for has_label in (False, False, True, False, False, False):
+                if not has_callback:
+                    copy_version(site)
                 for _ in range(7):
                     train_step(model, optimizer, centers, has_label)
                     site.finish_step(example_count=16)
@@ -97,4 +103,5 @@ def test_steps_after_a_snapshot_are_not_carried(tmp_path):
                 declared_blocks.append(set(update.example_counts))
                 wait_for_merge(site, number)
 
-    assert declared_blocks == [{"body"}, {"body"}, {"body", "head"}]
+    # The round after the label has its carried steps.
+    assert declared_blocks == [{"body"}] * 2 + [{"body", "head"}] * 2 + [{"body"}] * 2

@@ -14,6 +14,7 @@ from torch.distributed.fsdp import fully_shard
 from blockfed import Operator
 from blockfed.testing import LocalCluster
 from blockfed.torch import join_continuously, join_federation, record_batch, write_initial_model
+from blockfed.torch.loops import rendezvous
 from tests.torch_adapter.optimizers import PartitionedMasterWeights
 from tests.torch_adapter.step_model import TIMEOUT
 
@@ -38,6 +39,13 @@ class Model(nn.Module):
     def forward(self, xray, ecg):
         features = self.xray(xray) + self.ecg(ecg)
         return (features - 1).square().mean() + 0 * self.head(features).sum()
+
+
+def start_cluster(directory):
+    paths = directory / "federation.toml", directory / "model.safetensors"
+    paths[0].write_text(CONFIG)
+    write_initial_model(Model(), paths[1], paths[0])
+    return LocalCluster(*paths, directory / "cluster", replica_count=1, worker_count=1)
 
 
 def train_model(rank, model, optimizer, finish_step):
@@ -83,12 +91,35 @@ def run_rank(rank, directory, strategy, site_directories, operator_directory):
     os._exit(0)
 
 
+def run_first_rank_alone(rank, directory, site_directory):
+    """Only the second rank has ECGs."""
+    distributed.init_process_group("gloo", f"file://{directory}/store", rank=rank, world_size=2)
+    model, rendezvous.RENDEZVOUS_SECONDS = nn.parallel.DistributedDataParallel(Model()), 0.1
+    rounds = join_federation(model, site_directory, timeout=TIMEOUT)
+    training_round = next(rounds) if rank == 0 else None
+    for parameter in model.parameters():
+        distributed.broadcast(parameter.detach(), 0)
+    record_batch(model, batch := {"xray": torch.randn(10, 8), "ecg": rank * torch.randn(10, 8)})
+    model(**batch).backward()
+    torch.optim.SGD(model.parameters(), 0.1).step()
+    if training_round:
+        training_round.submit(COUNTS)
+        assert training_round.declared_counts.keys() == {"xray"}
+    distributed.barrier()
+    os._exit(0)
+
+
+def test_rank_that_runs_the_loop_alone_has_only_its_own_rows(tmp_path, capfd):
+    with start_cluster(tmp_path) as cluster:
+        arguments = tmp_path, cluster.enroll_site("site", list(COUNTS))
+        torch.multiprocessing.spawn(run_first_rank_alone, arguments, nprocs=2)
+
+    assert "block ecg is not declared" in capfd.readouterr().err
+
+
 @pytest.mark.parametrize("strategy", ["ddp", "fsdp2", "zero"])
 def test_update_has_the_distinct_rows_of_both_ranks(tmp_path, strategy):
-    paths = tmp_path / "federation.toml", tmp_path / "model.safetensors"
-    paths[0].write_text(CONFIG)
-    write_initial_model(Model(), paths[1], paths[0])
-    with LocalCluster(*paths, tmp_path / "cluster", replica_count=1, worker_count=1) as cluster:
+    with start_cluster(tmp_path) as cluster:
         site_directories = [cluster.enroll_site(uuid.uuid4().hex, list(COUNTS)) for _ in LOOP_NAMES]
         arguments = tmp_path, strategy, site_directories, cluster.federation_directory
         torch.multiprocessing.spawn(run_rank, arguments, nprocs=2)

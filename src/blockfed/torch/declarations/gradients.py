@@ -35,9 +35,9 @@ class GradientLog:
     def __init__(self) -> None:
         self._parameters: dict[int, Tensor] = {}  # by ID, like the others
         self._flags: dict[int, Tensor | bool] = {}  # a tensor until it is read from its device
-        # The column sums after the last step and at the last load, until a nonzero gradient.
-        self._sums: dict[int, tuple[Tensor, Tensor]] = {}
-        self._earlier_sums: dict[int, tuple[Tensor, Tensor]] = {}  # of the previous round
+        self._sums: dict[int, Tensor] = {}  # of columns, after the last step without data
+        # Those of the version, and of each round's start since it was fetched.
+        self._centers: dict[int, list[Tensor]] = {}
         self._settled: set[int] = set()  # whose flag is true
         self._shard_gradients: dict[int, Gradient] = {}  # of the host copies of sharded ones
         self.step_count = 0
@@ -54,10 +54,14 @@ class GradientLog:
     def start_round(self, model: nn.Module) -> None:
         with observer_lock:
             self._parameters = {id(parameter): parameter for parameter in model.parameters()}
-            self._earlier_sums = self._sums or self._earlier_sums
             self._flags, self._sums, self.step_count = {}, {}, 0
             self._model, self._masters, self._shard_gradients = model, {}, {}
             self._segments, self._master_tensors, self._settled = {}, [], set()
+
+    def record_version(self, model: nn.Module | None) -> None:
+        """Call it for each new version, and again with a `model` that holds all of it."""
+        parameters = filter(_is_plain_trainable, model.parameters() if model else ())
+        self._centers = {id(x): [self._sum_stepped_values(x)] for x in parameters}
 
     def close(self) -> None:
         """Search no later optimizer for masters. This object observes steps until it is freed."""
@@ -89,9 +93,8 @@ class GradientLog:
         gradient = self.get_step_gradient(parameter)
         if gradient is not Gradient.ZERO or id(parameter) not in self._flags:
             return gradient
-        values = self._get_stepped_values(id(parameter))
-        sums = self._sum_stepped_values(id(parameter))
-        is_intact = torch.equal(sums.cpu(), self._sums[id(parameter)][0].cpu())
+        values, sums = self._get_stepped_values(parameter), self._sum_stepped_values(parameter)
+        is_intact = torch.equal(sums.cpu(), self._sums[id(parameter)].cpu())
         if master := self._masters.get(id(parameter)):
             elements = master.select_elements(get_local_values(parameter))
             is_intact = is_intact and torch.equal(values.to(elements), elements)
@@ -106,14 +109,15 @@ class GradientLog:
         segments = find_master_segments(self._model) if has_masters else {}
         for tensor in tensors:
             masters = [] if id(tensor) in self._parameters else segments.get(id(tensor), [])
+            masters = [master for master in masters if id(master.parameter) in self._parameters]
             self._segments[id(tensor)] = masters
             if masters:
                 self._master_tensors.append(tensor)
-            elif id(tensor) in self._parameters and tensor.requires_grad:
-                self._start_sums(id(tensor))
-            for master in (x for x in masters if id(x.parameter) in self._parameters):
+            elif id(tensor) in self._parameters and _is_plain_trainable(tensor):
+                self._start_sums(tensor)
+            for master in masters:
                 self._masters[id(master.parameter)] = master
-                self._start_sums(id(master.parameter))
+                self._start_sums(master.parameter)
 
     def record_step(self, optimizer: Optimizer) -> None:
         if is_capturing_graph():
@@ -133,31 +137,28 @@ class GradientLog:
         if self.on_change or self.step_count.bit_count() == 1:
             self._flags |= zip(flags, map(bool, copy_to_host([*flags.values()])), strict=True)
         for key in flags:
-            previous_sums = self._sums.pop(key, None)
             if self._flags[key] is True:
                 self._settled.add(key)
             else:
-                sums = self._sum_stepped_values(key)
-                self._sums[key] = sums, previous_sums[1].type_as(sums) if previous_sums else sums
+                self._sums[key] = self._sum_stepped_values(self._parameters[key])
         if self.on_change and previous_flags != [self._flags[key] for key in flags]:
             self.on_change()
 
-    def _start_sums(self, key: int) -> None:
-        """A round that starts with a snapshot keeps the sums of the load before it."""
-        sums = self._sum_stepped_values(key)
-        last, loaded = (x.type_as(sums) for x in self._earlier_sums.get(key, (sums, sums)))
-        self._sums[key] = sums, loaded.where((sums == last).all(), sums)
+    def _start_sums(self, parameter: Tensor) -> None:
+        sums = self._sums[id(parameter)] = self._sum_stepped_values(parameter)
+        centers = self._centers.get(id(parameter), [])[:2]  # the version and the merged values
+        self._centers[id(parameter)] = [*(center.type_as(sums) for center in centers), sums]
 
     def _has_data(self, key: int, gradient: Tensor) -> Tensor:
         has_data = is_nonzero(gradient)
         if key not in self._sums or gradient.is_sparse or (has_data.is_cpu and not has_data):
             return has_data
-        return has_data & ~is_proximal(gradient, torch.sub(*self._sums[key]))
+        centers = torch.stack(self._centers.get(key) or [self._sums[key]])
+        return has_data & ~is_proximal(gradient, self._sums[key] - centers.type_as(self._sums[key]))
 
-    def _sum_stepped_values(self, key: int) -> Tensor:
+    def _sum_stepped_values(self, parameter: Tensor) -> Tensor:
         """The loss reads master weights in the module's dtype."""
-        dtype = self._parameters[key].dtype if key in self._parameters else None
-        return sum_columns(self._get_stepped_values(key).to(dtype=dtype))
+        return sum_columns(self._get_stepped_values(parameter).to(dtype=parameter.dtype))
 
     def _list_unsettled_gradients(self, tensor: Tensor) -> Iterator[tuple[int, Tensor]]:
         """Yield the ID and the local gradient of each parameter that `tensor` is or trains."""
@@ -179,9 +180,15 @@ class GradientLog:
                 values = values[start : start + master.values.numel()]
             yield id(master.parameter), values
 
-    def _get_stepped_values(self, key: int) -> Tensor:
-        master = self._masters.get(key)
-        return master.values if master else get_local_values(self._parameters[key])
+    def _get_stepped_values(self, parameter: Tensor) -> Tensor:
+        master = self._masters.get(id(parameter))
+        return master.values if master else get_local_values(parameter)
+
+
+def _is_plain_trainable(parameter: Tensor) -> bool:
+    """A lazy or a quantized parameter may support no arithmetic."""
+    is_plain = type(parameter) is nn.Parameter or is_sharded_tensor(parameter)
+    return is_plain and parameter.requires_grad and parameter.itemsize > 1
 
 
 def is_partitioned(parameter: Tensor) -> bool:

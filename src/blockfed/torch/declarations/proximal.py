@@ -29,8 +29,8 @@ def sum_columns(tensor: Tensor) -> Tensor:
 
 
 def is_proximal(gradient: Tensor, distance_sums: Tensor) -> Tensor:
-    """`distance_sums` is the change of the parameter's `sum_columns` since the load."""
+    """Each row of `distance_sums` is the parameter's `sum_columns` less those of one center."""
     sums = sum_columns(gradient)
     distance_sums = distance_sums.type_as(sums)  # the module may have moved
-    norms: Tensor = torch.linalg.vector_norm(sums) * torch.linalg.vector_norm(distance_sums)
-    return sums.dot(distance_sums) > MIN_COSINE * norms
+    norms: Tensor = torch.linalg.vector_norm(sums) * torch.linalg.vector_norm(distance_sums, dim=1)
+    return ((distance_sums * sums).sum(1) > MIN_COSINE * norms).any()
