@@ -31,7 +31,8 @@ commit is found in the next round. A file that any process has changed or delete
 The second worker is the owner's backup. The replica's variant was only timed as a kernel, since that bound already loses.
 It would win with one or two workers beside large replicas. With one worker, or with all of them on one machine and the replicas elsewhere, the voters still rebuild from disk.
 
-The leader runs the verification and the vote at once, and commits only with both. If a verifier does not answer, it asks for new votes without that shard's exemption.
+The leader runs the verification and the vote at once, and commits only with both. If a verifier fails, it asks for new votes without that shard's exemption.
+A verifier gives up on its owner after 2 s without progress, and the leader has that link probed. At first it waited 6 s and reported nothing, so a cut link delayed every commit; an independent test, by a model, found that.
 
 0.4.1 did not stop for every wrong step: a voter that could not rebuild a chunk downloaded it whole, so a base that had changed in a worker's memory was committed.
 Now a mismatch stops the commit, and the owner hashes its inputs and computes again. A second mismatch suspends one of the two workers.

@@ -226,3 +226,26 @@ def test_power_losses_decay_and_wrong_steps_lose_no_version(monkeypatch, seed):
     download = ["int8", "lossless"][seed % 2]
 
     assert run_scenario(scenario, download, seed=seed, features=features).failures == []
+
+
+def test_cut_link_to_the_second_worker_delays_a_commit_by_two_seconds():
+    async def scenario(simulation):
+        await simulation.wait_for_progress()
+        cluster, scheduler, cuts = simulation.cluster, simulation.scheduler, []
+        versions = simulation.auditor.versions
+
+        def cut_link(step, is_reply, _caller, verifier, command):
+            if step == workers.VERIFY_STEPS.path and not is_reply and not cuts:
+                owner = cluster.fabric.nodes[next(iter(command.owners.values())).address.node]
+                cluster.fabric.blocked_until[owner, verifier] = scheduler.now + 10
+                cuts.append((scheduler.now, len(versions)))
+
+        cluster.fabric.step_observers.append(cut_link)
+        await simulation.wait_until(lambda: cuts and len(versions) > cuts[0][1], "the commit")
+        assert scheduler.now - cuts[0][0] < 3
+        await simulation.wait_for_progress()
+
+    result = run_scenario(scenario)
+
+    assert result.failures == []
+    assert any("is suspended" in line for line in result.format_trace(is_verbose=False))

@@ -286,7 +286,7 @@ class NewStep(NamedTuple):
 class VerifySteps(Command):
     """With `Feature.VERIFIED_STEPS`. The reply lists the chunks whose step is wrong."""
 
-    owners: dict[int, Address]  # by `NewStep.owner_index`
+    owners: dict[int, WorkerInfo]  # by `NewStep.owner_index`
     steps: tuple[NewStep, ...]
     number: int  # of the candidate
     has_stored_parent: bool  # a majority of the replicas has the residuals of its parent

@@ -82,7 +82,7 @@ class Worker:
         self._residuals = HeldResiduals()
         self._finalizer = Finalizer(self._layout, self._accumulators, self._cache, self._residuals)
         self._ingress = IngressMeter()
-        self._verifier = StepVerifier(self._layout, self._downloader, self._residuals)
+        self._verifier = StepVerifier(self._layout, network, self._timeout, self._residuals)
         self._served_bytes = 0
         self._get_cpu_seconds = get_cpu_seconds
         self._reported_cpu_seconds = 0.0

@@ -17,12 +17,15 @@ from blockfed.model.codec import Payload
 from blockfed.model.layout import Layout
 from blockfed.model.record import Digest, compute_digest
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Address
+from blockfed.protocol.rpc import Address, Network
 from blockfed.protocol.sites import ChunkIndexes
-from blockfed.protocol.workers import NewStep, ShardDigests, VerifySteps
+from blockfed.protocol.workers import NewStep, ShardDigests, VerifySteps, WorkerInfo
 from blockfed.server.worker.cache import CHUNKS_PER_READ, DeferredChunk
 from blockfed.server.worker.residuals import HeldResidual, HeldResiduals
 from blockfed.transport.download import ChunkDownloader
+
+# Of the worker timeout, without progress. The commit waits, and the voters can take over.
+TIMEOUT_FRACTION = 1 / 3
 
 
 class _Copy(NamedTuple):
@@ -33,10 +36,10 @@ class _Copy(NamedTuple):
 
 class StepVerifier:
     def __init__(
-        self, layout: Layout, downloader: ChunkDownloader, residuals: HeldResiduals
+        self, layout: Layout, network: Network, worker_timeout: float, residuals: HeldResiduals
     ) -> None:
         self._layout = layout
-        self._downloader = downloader
+        self._downloader = ChunkDownloader(network, (), TIMEOUT_FRACTION * worker_timeout)
         self._residuals = residuals
         self._copies: dict[int, _Copy] = {}  # by chunk index
         self._unloaded: list[tuple[Address, dict[int, Digest]]] = []
@@ -61,15 +64,22 @@ class StepVerifier:
     async def verify_steps(self, command: VerifySteps) -> ChunkIndexes:
         """Return the chunks whose intact base plus their step does not have their digest."""
         self._unloaded = []  # the command names newer bases
-        steps_by_owner: dict[Address, list[NewStep]] = defaultdict(list)
+        steps_by_owner: dict[WorkerInfo, list[NewStep]] = defaultdict(list)
         for new in command.steps:
             steps_by_owner[command.owners[new.owner_index]].append(new)
         if command.has_stored_parent:
             self._residuals.remove_versions_below(command.number)
 
-        async def copy_shard(owner: Address, steps: Sequence[NewStep]) -> list[int]:
-            invalid_indexes = await self._verify_shard(owner, steps)
-            await self._copy_residuals(command, owner, () if invalid_indexes else steps)
+        async def copy_shard(owner: WorkerInfo, steps: Sequence[NewStep]) -> list[int]:
+            try:
+                invalid_indexes = await self._verify_shard(owner.address, steps)
+                await self._copy_residuals(command, owner.address, () if invalid_indexes else steps)
+            except RequestError as error:
+                if error.code is not ErrorCode.UNREACHABLE:
+                    raise
+                raise RequestError(
+                    ErrorCode.PEER_UNREACHABLE, error.detail, owner.worker_id
+                ) from None
             return invalid_indexes
 
         results = await run_all(copy_shard(*item) for item in steps_by_owner.items())

@@ -12,7 +12,6 @@ from typing import NamedTuple
 from blockfed.concurrency import run_all
 from blockfed.model.manifest import StoredChunk
 from blockfed.protocol.errors import ErrorCode, RequestError
-from blockfed.protocol.rpc import Address
 from blockfed.protocol.versioning import Feature
 from blockfed.protocol.workers import VERIFY_STEPS, NewStep, ShardDigests, VerifySteps, WorkerInfo
 from blockfed.server.coordinator.context import LeaderContext
@@ -102,7 +101,7 @@ async def verify_steps(
 async def _run_verification(context: LeaderContext, verification: Verification) -> bool:
     group, verifier, workers, steps = verification
     open_round = context.state_store.round
-    owners: dict[int, Address] = {s.owner_index: workers[s.owner_index].address for s in steps}
+    owners = {new.owner_index: workers[new.owner_index] for new in steps}
     command = VerifySteps(
         sequence_id=context.issue_sequence_id(),
         worker_id=verifier.worker_id,
@@ -117,6 +116,8 @@ async def _run_verification(context: LeaderContext, verification: Verification) 
         reply = await context.network.call(verifier.address, VERIFY_STEPS, command, timeout)
     except RequestError as error:
         logger.warning("worker %s has not verified its steps: %s", verifier.address, error)
+        if error.code is ErrorCode.PEER_UNREACHABLE:
+            group.pool.report_link_failure(verifier.worker_id, error.node or "", str(error))
         return False
     if not reply.chunk_indexes:
         return True
