@@ -62,10 +62,10 @@ Lossless steps keep their two passes (0.6), and the hashes stay separate (0.17 f
 | That, with the streams on threads | 1 | 2.3, 2.1, 2.4, 2.1, 2.1 | 1.7-2.1 | 0.6-1.3 |
 | **Without threads, at a low priority on the leader** | 2, with faster links and CPUs | 2.0 (the first round), 1.3, 1.3, 1.2, 1.3 | 0.8-1.7 | 0.8-1.3 |
 
-In two more rounds of the last row, only about half of the steps remained, and the commit took 0.9 and 1.2 s. 0.4.1 did not run on cluster 2; on an earlier one of that kind it needed 2.1-2.8 s for the vote alone.
-So the commit takes **between 0.4 and 0.55 of its former time, which misses the target of a third.** The limit itself is 0.28 of it.
+In two more rounds of the last row, only about half of the steps remained, and the commit took 0.9 and 1.2 s. 0.4.1 needed 2.8, 2.6 and 2.5 s on cluster 2.
+So the commit takes **about half of its former time, which misses the target of a third.** On cluster 1, the limit itself is 0.28 of it.
 
-Lossless took 3.45 s in one round, with the threads, against 5.5 s in an earlier run of 0.4.1. That also misses its target of half. Ternary and Nesterov did not run at full size.
+Lossless took 3.45 s in one round, with the threads, against 5.5 s in an earlier run of 0.4.1. That also misses its target of half. Ternary [waits for its residual's second copy](late-residuals.md#the-residual), and Nesterov did not run at full size.
 
 What remains:
 

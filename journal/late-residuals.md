@@ -26,6 +26,9 @@ A copy that turns up later belongs to no current version.
 It stays in the vote if the two workers share a machine, if the second one fails, and with several groups. There the other groups need it before the next round, and
 their replicas read it inside the region. Making it late there too was not built.
 
+At full size, ternary commits took 3.5, 2.4 and 2.7 s from the start of the finalization; 0.4.1 did not run with ternary. The vote ended after 1.0-1.2 s, and the rest was this second copy: 83 MB
+each way between two workers, which starts only with the vote. Streaming it during the finalization, or computing it at the second worker, was not tried.
+
 Tests: `tests/deterministic/test_late_residuals.py` and `tests/faults/test_commit_faults.py`. The history checker follows each residual in float64, and resets it only where a ledger
 records a loss that faults of both workers explain. In 168 more runs with random faults aimed at the commit and the copy, 12 lost a residual and none had a violation;
 neither had 80 seeds of `python -m tests.deterministic --residuals`.
@@ -58,4 +61,5 @@ So a commit with Nesterov still waits until each voter has received M: at least 
 - **That a checker's alarm meant a lost residual.** One schedule was off by 0.003 in two elements. The probe's initial values and ternary steps were all exact in bfloat16, so a site
   [inferred](input-rounding.md) that it had rounded its base. Ternary probes now start off that grid.
 - The same schedules found an older fault. After damage to an archived version's snapshot, a surviving chain could take its place, and nothing wrote the snapshot again.
+- **That only failures end a worker.** Two orderly stops just after a commit lost residuals, as the same independent test showed. A draining worker now stays until a majority has them, within its 30 s.
 - **That a ledger's claim was evidence.** The checker first accepted any recorded loss. An independent test, by a model, had a leader drop every residual without a fault, and no run failed.

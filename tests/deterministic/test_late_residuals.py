@@ -7,7 +7,7 @@ from itertools import product
 import pytest
 
 from blockfed.protocol import workers
-from blockfed.server.coordinator.rounds import reduction
+from blockfed.server.coordinator.rounds import reduction, residuals
 from blockfed.server.coordinator.rules import seal
 from blockfed.server.worker.step_verifier import StepVerifier
 from tests.deterministic.residuals import RESIDUAL_STEPS
@@ -71,6 +71,23 @@ def test_one_failure_at_the_commit_loses_no_residual(fault, name):
         assert list_losses(simulation) == []
 
     assert run_scenario(scenario, "ternary").failures == []
+
+
+@pytest.mark.parametrize("gap_seconds", [0, 1])
+def test_both_holders_drain_only_after_the_copy(monkeypatch, gap_seconds):
+    monkeypatch.setattr(residuals, "compute_offer_seconds", lambda _: 2)  # as with a large model
+
+    async def scenario(simulation):
+        holders = await wait_for_residuals(simulation)
+        simulation.auditor.is_void_justified = True
+        for node in sorted(next(iter(holders.values())), key=lambda node: node.name):
+            simulation.injector.drain_worker(node, 15)
+            await asyncio.sleep(gap_seconds)
+        await asyncio.sleep(15)
+        await simulation.wait_for_progress()
+        assert list_losses(simulation) == []
+
+    assert run_scenario(scenario, "ternary", 4).failures == []
 
 
 def test_loss_of_both_holders_is_recorded_and_costs_only_their_residuals():
