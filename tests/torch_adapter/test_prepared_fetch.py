@@ -60,6 +60,7 @@ def test_loop_connects_and_preloads_before_the_outcome(federation, monkeypatch, 
             assert preloaded.wait(TIMEOUT)
             wait_until(lambda: len(nodes) >= 3)
             assert nodes[1:3] == ["worker", "worker"]  # for the upload and for the download
+            federation.wait_until_accepted()  # otherwise the update misses the only round
         finally:
             federation.cluster.close_round(TIMEOUT)
         loop.result()
