@@ -33,7 +33,7 @@ Times are seconds from the first declaration. "Then" runs from the last completi
 ### Full size
 
 `tuvara`, int4, cold connections, on 3 replica and 29 worker machines of 2 cores. The first round of a cluster is left out. The limit is 10.2 s in the first table and 7.7 s in the second, whose machines were faster.
-Both ran before the window's last fixes, and the first before delegated payloads.
+The first ran before delegated payloads, with a window of 64.
 
 | Commit 380e3176 | Last byte | Then | Committed | p99 |
 |---|---|---|---|---|
@@ -47,9 +47,11 @@ Both ran before the window's last fixes, and the first before delegated payloads
 | All parts | 13.1, 9.7, 12.8, 10.5 | 2.7, 2.2, 2.7, 3.6 | 15.7, 11.8, 15.6, 14.1 | 23.7, 19.5, 24.1, 24.5 |
 | Without the closing batch | 12.7 | 4.8 | 17.5 | 24.3 |
 | No part | 15.9 | 4.9 | 20.8 | 27.6 |
+| All parts, in a later run with the window's last fix | 7.9, 7.7, 9.5, 9.0 | 2.7, 2.3, 3.1, 3.5 | 10.7, 10.0, 12.6, 12.4 | 19.0, 17.3, 19.7, 22.2 |
+| Release 0.4.1, a separate run with its first round | | | | 36.3, 32.8, 33.7 |
 
-So the window gains 1.8 s of the last byte, early sums about 1 s after it, and the closing batch about 2 s in its one round. **The target of 2.1 times the limit was met in the first cluster's median round, at 2.1, and missed in the second, at 3.1.**
-There a repeated trial opened the window in every round (see below), and the last 4-5 s of the download waited for one site machine with 55% steal time.
+So the window gains 1.8 s of the last byte, early sums about 1 s after it, and the closing batch about 2 s in its one round. **The target is 2.1 times the limit. The first cluster's median round took 2.14, and the second's 2.5.**
+At bb620ed3, a repeated trial opened the window in every round (see below). Since its fix, the last tenth of the uploads takes 1.1-2.7 s there, and that of the downloads 3.4-6.9 s.
 
 ### The testbed
 
@@ -65,7 +67,15 @@ That moves the last byte by seconds, so only "then" ranks the variants.
 | The closing batch in their place | 3 | 9.3 (7.9-9.8) | 1.7 (1.6-2.1) | 17.3 (14.4-17.4) |
 | All parts | 6 | 10.0 (8.2-12.7) | 1.7 (1.4-1.9) | 17.8 (15.2-20.5) |
 
-The window was too wide in that run, from the third of the wrong guesses below.
+The window was too wide in that run, from the third of the wrong guesses below. With the final window, at a load of 70-100, seven rounds each:
+
+| int4 | Last byte | Then | p99 | Median and worst round over the limit |
+|---|---|---|---|---|
+| Default testbed, with delegates | 6.4 (6.3-6.8) | 2.6 (2.4-2.7) | 14.1 (13.9-14.7) | 1.38, 1.44 |
+| Without delegates | 8.3 (7.2-10.8) | 1.7 (1.6-1.8) | 15.6 (14.2-18.5) | 1.52, 1.80 |
+
+Release 0.4.1 took 20.6 s (18.6-26.6) on the testbed's predecessor. With one worker's link 3 times slower, a first round took 29.1 s, and that worker was suspended.
+On one machine without limited links (lossless, `--scale 0.015`), rounds with all parts took 7.4-9.0 s, and the alternate ones without any 8.3-9.4.
 
 | Lossless, limit 52.7 s | Last byte | Committed | p99 |
 |---|---|---|---|
@@ -124,4 +134,5 @@ A slow backup now matters less: a lossless round has one beside its uploads, com
 - Stealing moves only the chunks that a site has not yet written to a socket. A stream that stalls after that is not repeated at an alternate before its timeout.
 - A burst above one batch is not held. 4,000 sites took six batches, and the leader used 0.8-0.9 cores throughout. One batch would need a record of several values, and a validation that yields.
 - Chunks at delegates get no early sums, and their partial sums are read only in the fold. One such transfer took 1.5 s in one full-size round.
+- Uploads just before a deadline use the hold and the closing batch, and the window once it is known to fill the links. Their gain was not isolated: with a margin of 7 s, the commit followed the deadline by 1.3-1.7 s either way.
 - A lossless burst keeps one float32 sum for every eight uploads until its batch, which shrinks the memory for uploads towards the end of a hold.
