@@ -50,7 +50,21 @@ So the leader keeps 32 quantiles of each histogram, and pools the common sites o
 ## An independent attempt to recover a small cell
 
 It succeeded. A site reported one finding in total and, under a second name, by subgroup. One patient's subgroup was omitted, so only the histogram of that patient's class
-differed: the label was recovered in 230 of 300 trials. A site now sends its total if the subgroups to omit have under 2k examples together.
-Merging them into the smallest sent subgroup would have mislabelled that one, and dropping further rows at random would average out over the versions.
+differed: the label was recovered in 230 of 300 trials. With known subgroup sizes, the two reports also showed an omitted count to be nonzero in 49% of 2,878 cases.
+The rule of one report was keyed on the name. Now the same examples' scores leave at most once for a version.
 
-The same test found the AUC 0.010 to 0.019 too high on average for scores with few distinct values, at 5 sites with 80 examples of each class. That is open.
+| Option | Fault |
+|---|---|
+| Send the total if the omitted subgroups have under 2k examples together. Built, and removed. | One patient cost a site all its subgroups, and the omitted counts were still bounded. |
+| Merge them into the smallest sent subgroup, or drop further rows at random | The first mislabels that subgroup, and the second averages out over the versions. |
+| Store a digest of the sorted scores and labels | It misses a subset, and one rounding error. |
+| Store counts by label and 1/4,096 logit. Refuse if under k examples of the smaller set are absent from the larger, and 16 distinct scores are shared. | Beside 3,000 examples, it refused 100 of 100 unrelated findings with 40 scores in bfloat16, or with 300 of two decimals. |
+| **The same counts, compared with the number that would be absent by chance** | The site keeps 3 kB for a report of 300 examples, 16 kB for 10,000 and 62 kB for a million, and deletes none. |
+
+That number is Good and Turing's estimate, from the larger set's unique values. Below 10, the scores are tied, and only nested sets of nearly equal size are refused.
+Equal histograms of tied scores pass, since an untrained model can give two findings the same constant.
+With synthetic scores in float32, bfloat16, two decimals and 0 or 1, and 40 to 3,000 examples, the site refused 0 of 1,600 unrelated findings, and all 1,600 repeats by subgroup.
+This rule has had no independent attempt yet.
+
+The same attempt found the AUC 0.010 to 0.019 too high on average for scores with few distinct values, at 5 sites with 80 examples of each class. That is open, with expected failures in
+`tests/known_issues/test_pooled_auc.py`: a value with under k examples of a class shares a bin with its neighbour, and the minimum cell conceals how they divide it.

@@ -7,7 +7,7 @@ from sklearn.metrics import roc_auc_score
 
 from benchmarks.pooled_error import generate_site, measure_errors, pool_sites
 from blockfed.errors import BlockfedError
-from blockfed.model.scores import GRID_SIZE, NO_SUBGROUP, convert_to_positions
+from blockfed.model.scores import GRID_SIZE, convert_to_positions
 from blockfed.site.privacy.score_histograms import ScoredExamples, build_histograms
 
 MINIMUM = 11
@@ -47,8 +47,7 @@ def test_each_bin_has_the_minimum_and_counts_a_multiple_of_it(seed):
 
     for name, classes in build_subgroups(scores, labels, names, minimum).items():
         for label, histogram in enumerate((classes.negative, classes.positive)):
-            is_member = (names == name) | (name == NO_SUBGROUP)
-            positions = convert_to_positions(scores[is_member & (labels == label)])
+            positions = convert_to_positions(scores[(names == name) & (labels == label)])
             assert (histogram is not None) == (len(positions) >= minimum)
             if histogram:
                 assert np.histogram(positions, [0, *histogram.edges, GRID_SIZE])[0].min() >= minimum
@@ -66,21 +65,13 @@ def test_counts_do_not_depend_on_an_omitted_class(size):
     assert len(counts) == 1
 
 
-def test_small_subgroups_leave_no_trace():
+def test_small_subgroup_leaves_no_trace():
     scores, labels = np.linspace(0, 1, 100), np.arange(100) % 2
-    names = ["common"] * 70 + ["rare"] * 15 + ["other"] * 15
+    names = ["common"] * 97 + ["rare"] * 3
 
     assert build_subgroups(scores, labels, names) == build_subgroups(
-        scores[:70], labels[:70], names[:70]
+        scores[:97], labels[:97], names[:97]
     )
-
-
-def test_few_patients_are_never_the_difference_to_a_report_without_subgroups():
-    scores, labels = np.linspace(0, 1, 100), np.arange(100) % 2
-
-    by_subgroup = build_subgroups(scores, labels, ["common"] * 99 + ["rare"])
-
-    assert by_subgroup == build_subgroups(scores, labels, None)
 
 
 def test_error_with_80_examples_of_each_class():

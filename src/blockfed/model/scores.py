@@ -29,10 +29,12 @@ def get_pooled_name(finding: str) -> str:
     return finding + POOLED_SUFFIX
 
 
-def convert_to_positions(scores: NDArray[Any]) -> NDArray[Any]:
+def convert_to_positions(scores: NDArray[Any], step_count: int = 1) -> NDArray[Any]:
+    """`step_count` divides each position of the grid into that many."""
     with np.errstate(divide="ignore"):
         logits = np.log(scores) - np.log1p(-scores)
-    return np.asarray((logits * STEPS_PER_LOGIT + GRID_SIZE // 2).clip(0, GRID_SIZE - 1), int)
+    positions = (logits * STEPS_PER_LOGIT + GRID_SIZE // 2) * step_count
+    return np.asarray(positions.clip(0, GRID_SIZE * step_count - 1), int)
 
 
 def convert_to_scores(positions: NDArray[Any]) -> NDArray[Any]:

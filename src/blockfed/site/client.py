@@ -426,7 +426,8 @@ class Client(SiteReader):
 
         Each example has a score from 0 to 1, a label of 0 or 1, and optionally a subgroup's name.
         Raises `PolicyError`, or `UpdateRefusedError` if the version is too old or already has other
-        histograms of the finding. Those then stay, and the new ones are not sent.
+        histograms of the finding, or these examples' scores under another name. The earlier
+        histograms then stay, and the new ones are not sent.
         """
         examples = ScoredExamples.parse_arguments(name, scores, labels, subgroups)
         return self.report_scored_examples(version, examples, timeout=timeout)

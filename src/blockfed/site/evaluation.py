@@ -1,6 +1,5 @@
 """Builds a site's evaluation reports, and records which requests for one it has answered."""
 
-import hashlib
 from collections.abc import Mapping
 from pathlib import Path
 
@@ -10,17 +9,14 @@ from blockfed.errors import BlockfedError
 from blockfed.model.evaluation import RequestedEvaluation
 from blockfed.model.manifest import VersionId
 from blockfed.model.record import describe_validation_error
-from blockfed.model.scores import ScoreReport
 from blockfed.protocol.evaluation import EvaluationRequest
 from blockfed.protocol.rounds import RoundStatus
 from blockfed.site.privacy.policy import PolicyFile
 from blockfed.site.privacy.score_histograms import ScoredExamples, build_score_report
+from blockfed.site.privacy.score_history import select_first_report
 from blockfed.site.updates.counts import validate_count
-from blockfed.storage.files import create_directory, hold_file_lock
-from blockfed.storage.records import read_record, write_record
 
 ANSWERED_FILE_NAME = "answered-requests"  # one ID on each line
-SCORES_DIRECTORY_NAME = "score-reports"  # a file for each version and finding
 
 
 def list_unanswered_requests(
@@ -63,18 +59,12 @@ def build_score_request(
 ) -> tuple[EvaluationRequest, bool]:
     """Return the first report on the version and finding, and whether `examples` give the same.
 
-    The servers would refuse a second one only after they had seen its difference from the first.
+    Raises `UpdateRefusedError` if another finding of the version has the same examples.
     """
-    report = first_report = build_score_report(examples, PolicyFile(site_directory))
-    directory = site_directory / SCORES_DIRECTORY_NAME
-    name_digest = hashlib.sha256(examples.finding.encode()).hexdigest()
-    path = directory / f"{version.number}-{version.digest[:16]}-{name_digest[:16]}.json"
-    if not is_preview:
-        with hold_file_lock(create_directory(directory) / "lock"):
-            if not path.exists():
-                write_record(path, report)
-    if path.exists():
-        first_report = read_record(path, ScoreReport)
+    report = build_score_report(examples, PolicyFile(site_directory))
+    first_report = select_first_report(
+        site_directory, version, examples, report, is_preview=is_preview
+    )
     scores = {examples.finding: first_report}
     request = EvaluationRequest(version=version, metrics={}, example_counts={}, scores=scores)
     return request, report == first_report

@@ -29,6 +29,8 @@ MAX_NAME_LENGTH = 80
 # The widths double from each end, so there are at most 2 * 5 further bins, and 32 are allowed.
 INNER_BIN_COUNT = 20
 OUTER_WIDTH_RATIO = 16
+# In a grid position. The steps tell examples apart, and are wider than float32's rounding errors.
+FINE_STEP_COUNT = 128
 
 logger = logging.getLogger(__name__)
 
@@ -38,9 +40,13 @@ class ScoredExamples:
     """A validated copy of the arguments of `report_scores`."""
 
     finding: str
-    positions: NDArray[Any]  # on the grid
+    fine_positions: NDArray[Any]  # `FINE_STEP_COUNT` in each position of the grid
     labels: NDArray[Any]  # bool
     subgroups: NDArray[Any]  # str
+
+    @property
+    def positions(self) -> NDArray[Any]:
+        return np.asarray(self.fine_positions // FINE_STEP_COUNT)
 
     @classmethod
     def parse_arguments(cls, name: str, scores: Any, labels: Any, subgroups: Any = None) -> Self:
@@ -69,7 +75,7 @@ class ScoredExamples:
         for fault, mask in faults.items():
             if mask.any():
                 raise BlockfedError(f"{name!r}: {mask.sum()} of {len(mask)} {fault}")
-        return cls(name, convert_to_positions(values), classes.astype(bool), names)
+        return cls(name, convert_to_positions(values, FINE_STEP_COUNT), classes.astype(bool), names)
 
 
 def build_score_report(examples: ScoredExamples, policy_file: PolicyFile) -> ScoreReport:
@@ -95,14 +101,6 @@ def build_histograms(examples: ScoredExamples, minimum: int) -> dict[str, ClassH
         raise BlockfedError(
             f"{examples.finding!r} has {len(sent_names)} subgroups, above {MAX_SUBGROUP_COUNT}"
         )
-    if sent_names and 0 < sizes[sizes < 2 * minimum].sum() < 2 * minimum:
-        # They would be the difference between this report and one without subgroups.
-        message = (
-            "the scores of %r are sent without subgroups, because those with under %d examples "
-            "are too few to omit; merge them into other subgroups"
-        )
-        logger.warning(message, examples.finding, 2 * minimum)
-        return {NO_SUBGROUP: _build_classes(examples.positions, examples.labels, minimum)}
     if sent_names and (omitted_count := len(names) - len(sent_names)):
         message = "the scores of %r omit %d subgroups with under %d examples, and keep %s"
         logger.warning(
