@@ -10,7 +10,7 @@ it lost that region's workers after 6 s, and resigned after 15. If a restricted 
 | Change | Gain by itself, on [limited links](faulty-rounds.md) |
 |---|---|
 | Regions ping each other every second during a round, and the roots avoid a cut link | Between two followers' regions, 13-18 s become none. No tunnel is needed. |
-| The leader's calls change to a tunnel | Its workers stay members, and uploads continue. Together with the first, 20 s become about 4. |
+| The leader's calls change to a tunnel | Its workers stay members, and uploads continue. Together with the first, the 20 s of one run become 4-9. |
 | A root reads permitted sums through a tunnel | No time, but no void: two expected failures pass |
 
 Workers' calls to the mask service use tunnels too, which made three more pass.
