@@ -30,6 +30,8 @@ Most of those came from two clusters on the same two cores, and the worst added 
 With a slow link, 0.4.1 also paid in the next round: 10-26 s at 3 times, and 16-41 s at 10 times. The new code paid nothing there in the runs with a third round and a suspension.
 No run with a slow link suspended more than one worker. Two runs at a load near 150, and one near 90, had one more term than their fault explains. Their logs were not kept, and it did not recur in the next seven.
 
+**The other regions may now wait longer after a loss** than with 0.4.1, because the lost sites fetch beside them. The runs are too few to tell.
+
 ## The misses
 
 | Case | What limits it | Next ideas, not tried |
