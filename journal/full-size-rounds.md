@@ -112,3 +112,6 @@ A site's upload to one worker took 0.26 s in the median and 1.4 s at 99%, and it
 
 Wrong guesses: the first rule for slow workers suspended three in 11 rounds, at 55-78% of the median rate, and two of those rounds took 7-10 s longer. It now needs a rate below 35%.
 The admission window had a bug in two of the four commits that ran. The testbed showed the first, and only full size showed the second.
+
+On one machine of 32 vCPUs, where the cores are the limit, afb5057e is no slower than 0.4.1: lossless rounds at `--scale 0.2` took 16.4, 14.7; 16.5, 15.5; 17.3, 15.5 s,
+alternating with 19.3, 14.5; 17.5, 15.4; 16.6, 16.3 s.

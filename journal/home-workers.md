@@ -95,3 +95,8 @@ The leader then returns one tag for each row with the outcome and the offer. Tha
 - A site that could not reach its home then waited a second, longer timeout for the same worker's chunks. It now reads them from the others.
 - Stall checks first went through the home worker, which may be the silent one. Up to 1,000 sites, they go to the leader.
 - Letting the outcome carry the offer would save a call, but the offer could then precede the fetch that returns it, which breaks invariant 9. The early offer is therefore always confirmed.
+
+## On an idle machine
+
+Commit afb5057e, 32 vCPUs of an AMD EPYC (family 25), 10 workers, 18 site processes, `--scale 0.00002 --cold`, one verified run each. 400 sites took 1.0, 0.9 and 1.0 s, against a target of 0.7.
+10,000 took 32.2 and 31.1 s, against a target of 15 and an estimate of 25. Their last byte arrived after 13-15 s, and the commit followed 11 s later.

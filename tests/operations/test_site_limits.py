@@ -121,7 +121,8 @@ def test_upload_has_at_most_8_streams():
     handlers = UploadHandlers(mock.Mock(chunks=()), state, staging)
 
     def run_stream(read_header):
-        return handlers.stage_chunks(SITE, mock.Mock(), mock.Mock(read_header=read_header))
+        grant = mock.Mock(**{"claims.delegates": ()})
+        return handlers.stage_chunks(SITE, grant, mock.Mock(read_header=read_header))
 
     async def exceed_limit():
         tasks = [asyncio.create_task(run_stream(wait_forever)) for _ in range(8)]

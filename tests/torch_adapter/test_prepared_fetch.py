@@ -1,6 +1,7 @@
 """Both loops prepare their fetch while the round is still open."""
 
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -25,7 +26,8 @@ def run_continuous_loop(model, directory, start_observing):
         number = site.base_version
         train_step(model, 1)
         start_observing()
-        while site.base_version == number:
+        deadline = time.monotonic() + 2 * TIMEOUT  # a failed test must end this thread
+        while site.base_version == number and time.monotonic() < deadline:
             site.finish_step()
 
 
