@@ -4,7 +4,7 @@
 
 An encoder that read only placeholders was counted at full weight in ordinary models. Release 0.4.1 watched every layer's
 inputs through global hooks, in ten files, and still had 49 expected failures. Six of six new cases with a small ECG encoder and one learned
-offset were wrong too. [Correct programs exist](bug-placeholder-through-operations.md) with the same calls and values as a placeholder's, so no further
+offset were wrong too. [Correct programs exist](bugs/placeholder-through-operations.md) with the same calls and values as a placeholder's, so no further
 detector could converge. Eleven more expected failures came from estimating a rare key's examples from its declared share.
 
 ## The decision

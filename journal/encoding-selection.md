@@ -29,7 +29,7 @@ Two consequences were not obvious:
 
 A loop that starts from a cached version knew nothing of its link, and on a slow one it started its first
 update too late. In `benchmarks.slow_link`, that update counted in the second round, as bfloat16. It now
-[starts from the last job's estimate](bug-first-update-late.md), if there was one.
+[starts from the last job's estimate](bugs/first-update-late.md), if there was one.
 
 ## Changing them
 

@@ -90,7 +90,7 @@ No fault was measured at full size.
 | Issue | Why it stays |
 |---|---|
 | A machine that waits for its slow backup is suspended | By reasoning, not built: a reply with the fold's own time would name a machine that computes slowly, which its reconciles already do. Behind a slow link, both machines of a pair wait alike. |
-| [Two sites](bug-sites-degrade-service.md) suspend a healthy idle worker | No server can observe the sites' path. |
+| [Two sites](bugs/sites-degrade-service.md) suspend a healthy idle worker | No server can observe the sites' path. |
 | All workers crash in each upload | Every verdict is relative: the last workers serve. |
 | `close()` waits for a copy over a broken link; a fetch among many sites waits for a machine that only it cannot reach | Those workers answer the leader. |
 | A sealed round's wait restarts after a failover | Its start would need a stored wall time. A fast clock would then end the wait early and hold blocks for every member, where the restart costs only time. |

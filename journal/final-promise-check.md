@@ -44,7 +44,7 @@ The machine was shared and loaded. With regions, the one relay process was satur
 
 ## Release 0.4.1
 
-With `--regions`, after [a fix of the observer](bug-observer-in-a-cut-region.md). Each run found all 16 seeded violations. A region's cut ended at the first new version; one of 90 s loses its exited sites' updates.
+With `--regions`, after [a fix of the observer](bugs/observer-in-a-cut-region.md). Each run found all 16 seeded violations. A region's cut ended at the first new version; one of 90 s loses its exited sites' updates.
 
 | Seed | Commit | Counted updates | Violations |
 |---|---|---|---|

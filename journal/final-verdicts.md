@@ -5,7 +5,7 @@
 The guard of 0.3.1 compared an update with samples that included the open round's. So a verdict depended on who had arrived
 first, and on the leader's memory. Early updates were accepted and reviewed later, and a review could refuse a persisted update
 and void the round. Each fix added a rule: provisional limits, a mask of unsettled quantities, restored samples, and a
-[correction for drift](bug-absent-site-norms.md). At 744 lines, five tests still showed a lost update or a committed fault.
+[correction for drift](bugs/absent-site-norms.md). At 744 lines, five tests still showed a lost update or a committed fault.
 
 ## Decision
 

@@ -4,8 +4,8 @@
 
 A round of `join_federation` starts with the whole version, so that it can evaluate it, and a held block's progress must return
 later. Release 0.3.1 added the progress to whatever the program had done in between, and guessed from the values whether that was an
-edit, a checkpoint, a reload or the merge of an adapter ([history](bug-held-progress-restore.md)). It also undid each step beyond a
-limit ([history](bug-steps-beyond-limit.md)). That took 888 lines in five files, and left seven reproduced bugs. Five sent a wrong
+edit, a checkpoint, a reload or the merge of an adapter ([history](bugs/held-progress-restore.md)). It also undid each step beyond a
+limit ([history](bugs/steps-beyond-limit.md)). That took 888 lines in five files, and left seven reproduced bugs. Five sent a wrong
 value, such as minus half of the held progress.
 
 ## Options
@@ -19,7 +19,7 @@ value, such as minus half of the held progress.
 
 ## Decisions
 
-- **A held block expires whole,** [except now for its last round](bug-expiry-of-newest-steps.md). Separating a round's own steps from the held ones needs a subtraction, which is wrong after any
+- **A held block expires whole,** [except now for its last round](bugs/expiry-of-newest-steps.md). Separating a round's own steps from the held ones needs a subtraction, which is wrong after any
   reset. For the same reason, `unsubmitted.safetensors` has the version's values for a block that took its progress. The cost is one
   round's recomputable steps of that block. The file format is unchanged: such a block is only in `kept_blocks`.
 - **One write remains that values trigger:** if every parameter has its bits from before the first write, no tensor can hold

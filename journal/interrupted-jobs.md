@@ -36,7 +36,7 @@ The wrong private files had two causes, which need `join_federation` and an exce
 | Inside an optimizer step or an unprotected swap | The partial step or the swapped values, without a warning or a conflict file | Fixed in 83679a6 |
 | After a forward pass | That pass's statistics: a corrupt batch left a variance of 4e10 instead of 0.9 | Fixed in 1a59eca |
 
-**[Fixed](bug-steps-at-an-exit.md): Ctrl-C during `submit` with FSDP2 dropped that round's 8 finished steps**, with a warning. The private block kept them. Rank 1 raised `KeyboardInterrupt`
+**[Fixed](bugs/steps-at-an-exit.md): Ctrl-C during `submit` with FSDP2 dropped that round's 8 finished steps**, with a warning. The private block kept them. Rank 1 raised `KeyboardInterrupt`
 between the two broadcasts of `run_on_owner`, and rank 0 then failed in the second. This occurred once, and has not been repeated in a minimal script.
 
 ## Seeded faults

@@ -36,6 +36,6 @@ The first version moved it back once: its three confirmations took 3 s beside a 
 
 ## Not built
 
-- **A shorter leader timeout.** Under [overload](bug-failover-under-overload.md), healthy renewals have paused for up to 2.5 s, and probes are then late too. So a silent leader still costs its 3 s.
+- **A shorter leader timeout.** Under [overload](bugs/failover-under-overload.md), healthy renewals have paused for up to 2.5 s, and probes are then late too. So a silent leader still costs its 3 s.
 - **No extra wait after etcd's election, if the leader also answers no probe.** A follower that alone cannot reach it would depose it after any outage of etcd. One more renewal interval prevents that, and leaves a gain of about 0.7 s.
 - **etcd's leader behind an MTU mismatch.** The large probes exclude such a coordinator. But Raft transfers its leadership only to a member with the whole log, which that link cannot deliver, so the known issue stays. Stopping the member was not tried.

@@ -73,7 +73,7 @@ Each run took 200 s, on an overloaded machine. For two of them, a copy of `site_
 | 4f28549 | 3 | `max_local_epochs = 0.15`, more SIGKILLs | 28 | 83 | No violation |
 | 4f28549 | 5 | `max_local_epochs = 0.15`, masked | 4 | 83 | **6 expired steps counted half, and 5 steps were lost**, in one block of one site |
 
-The last result is a [bug](bug-expired-progress-after-sigterm.md) that 0.3.0 has too. The next job carried half of the expired progress. Its 12 examples exceeded the limit of 10.5,
+The last result is a [bug](bugs/expired-progress-after-sigterm.md) that 0.3.0 has too. The next job carried half of the expired progress. Its 12 examples exceeded the limit of 10.5,
 so all but the first step of that round were left out.
 
 The old checker reports the 5 lost steps too. The first version of the factor rule accepted the 6 expired ones as carried progress, and was tightened after that run; the table has the final checker's results.
@@ -92,7 +92,7 @@ The script and the checker were unchanged. Each run took 200 s, on an overloaded
 | 2 | | 83 | **11 steps were lost**, in one block of one site |
 
 With seed 2, a continuous job took a snapshot 20 ms after the operator had returned its modality, and did not know that yet. The snapshot lacked the block, so the merge did not carry
-its later steps. 0.3.0 has this [open bug](../docs/known-issues.md) too. [Two fixes failed](bug-steps-after-new-modality.md), so a run with that timing still fails.
+its later steps. 0.3.0 has this [open bug](../docs/known-issues.md) too. [Two fixes failed](bugs/steps-after-new-modality.md), so a run with that timing still fails.
 
 ## After the boundary rules
 
@@ -102,7 +102,7 @@ Three runs of 240 s at 4c00131 each failed with lost steps in one block of one s
 |---|---|---|---|
 | 2 | 99 | 1 | A later job added it to held progress and saved both. Other sites then changed the block. |
 | 71 | 101 | 1 | Likewise, and the held progress expired. |
-| 5 | 95 | 18 | The [open bug](bug-steps-after-new-modality.md) of steps after a new modality |
+| 5 | 95 | 18 | The [open bug](bugs/steps-after-new-modality.md) of steps after a new modality |
 
 The manual says that a held block's later steps count or expire with it, but the checker applied that only to steps with the offer's base. It now also applies it to a step
 that a progress file held. It accepts the open bug only if the pending update lacks the block and the modality's removal spans the fetch of the step's base, and counts it by name.
@@ -115,7 +115,7 @@ It is removed, so a run that loses such steps fails, as seed 5 did.
 
 ## After the round engine
 
-The [rule for a new modality](bug-steps-after-new-modality.md) removes that loss without an exemption. The checker changed in two other places:
+The [rule for a new modality](bugs/steps-after-new-modality.md) removes that loss without an exemption. The checker changed in two other places:
 
 - A step joins held progress only if `is_hold_valid` holds at its last sighting.
 - A rollback excuses a step if its version is above the step's base, and it began before the next update. The old rule accepted any rollback that overlapped in time, whatever its version.
@@ -125,5 +125,5 @@ The [rule for a new modality](bug-steps-after-new-modality.md) removes that loss
 
 ## Stricter excuses
 
-The exemption for saved steps that join a hold is removed, since [those steps are now carried](bug-expiry-of-newest-steps.md). Without a limit, an expired hold's last round must count at half in a running `join_federation` job,
+The exemption for saved steps that join a hold is removed, since [those steps are now carried](bugs/expiry-of-newest-steps.md). Without a limit, an expired hold's last round must count at half in a running `join_federation` job,
 where it formerly had to be absent. A rollback excuses a step only if the next update's base follows it, or if it ended after the start of the fetch that preceded the drop.

@@ -89,5 +89,5 @@ every chunk is wide.
 
 ## What remains
 
-- An unchanged tensor first widened nothing, or every frozen table would double. [It does now](bug-unchanged-masked-tensor.md). A member of an older release can still narrow the sum of the others' small values.
+- An unchanged tensor first widened nothing, or every frozen table would double. [It does now](bugs/unchanged-masked-tensor.md). A member of an older release can still narrow the sum of the others' small values.
 - A site that widens encodes twice. If all members widen a chunk, the mask nodes compute its sum again after the seal. Neither cost was timed.

@@ -146,7 +146,7 @@ changes bound the cost:
   was first again: four outliers made every honest site upload five times.
 - A site that has voided the round is afterwards judged only before the fold.
 
-A new leader has only the samples of a voided round's [accepted updates](bug-guard-after-void.md), so it may allow one more restart.
+A new leader has only the samples of a voided round's [accepted updates](bugs/guard-after-void.md), so it may allow one more restart.
 
 ## Buffers and the median
 

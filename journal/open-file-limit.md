@@ -29,4 +29,4 @@ six versions committed and no node logged an error, but at least one site waited
 No site starved: 106 counted twice and 14 once, and no call failed. A cycle took 53 s at the median and at most 81 s. The sites' warnings named the limit.
 `status` had no alert for it, and now has one for a replica. A queue of refused sites was not built: it would bound the wait, but not shorten it, and a higher limit removes it.
 
-The queue was [added later](bug-starvation-at-file-limit.md).
+The queue was [added later](bugs/starvation-at-file-limit.md).

@@ -107,6 +107,6 @@ and was not built. Reaching 3 M needs folds in place and no steps for late sites
 
 ## Limits
 
-- A peer sends whole revisions, so one replica must have a chunk's entire chain intact. Parts from several replicas were [combined later](bug-chain-damaged-on-every-replica.md).
+- A peer sends whole revisions, so one replica must have a chunk's entire chain intact. Parts from several replicas were [combined later](bugs/chain-damaged-on-every-replica.md).
 - Optimizer state is not a sum of lossy steps, so each state costs M for each version.
 - Backups hold whole chunks.

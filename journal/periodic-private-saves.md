@@ -2,7 +2,7 @@
 
 **Problem.** Private blocks were saved at updates, merges and the exit. Three expected failures lost a whole round's private training, of which no server has a copy:
 an exception under FSDP2 in the continuous loop, an exception on only one FSDP2 rank, and Lightning's launcher killing a slow save.
-[An earlier attempt](bug-late-rank.md) to fetch the shards of blocked ranks was undone. No exit can be made certain, so the loops now bound the loss instead.
+[An earlier attempt](bugs/late-rank.md) to fetch the shards of blocked ranks was undone. No exit can be made certain, so the loops now bound the loss instead.
 
 **Rule.** They save at the first boundary, and then after every 10 s or 100 save durations, whichever is longer.
 

@@ -6,7 +6,7 @@ where M is the model's float32 size. The loss of one region voided the whole rou
 **Decision.** One leader and one round, with a `WorkerGroup` for each region, or several. A group has its own pool,
 placement, admission, uploads and last batch IDs. A federation without regions is the group `""`, on the same code.
 Regional leaders were not built: K, duplicates and the seal would each need a distributed decision.
-[region-choice.md](region-choice.md) has the site's side. Later fixes changed [the roots](bug-region-tensors.md) and [the response to faults](bug-region-blame.md).
+[region-choice.md](region-choice.md) has the site's side. Later fixes changed [the roots](bugs/region-tensors.md) and [the response to faults](bugs/region-blame.md).
 
 ## What stays global
 

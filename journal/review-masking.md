@@ -9,11 +9,11 @@ An independent test of masking, by a model, left these leads.
 | No alert when a sealed member is revoked | Fixed earlier: `sealed_site_revoked` raises one at once. |
 | A wrong mask holds its blocks, and nobody can tell whose it is | Reproduced, and open; see below. |
 | A registration refuses an update that is not accepted yet | Reproduced. Fixed for `submit_update`, and otherwise open; see below. |
-| Before the first placement, the selection of wide chunks assumes unlimited budgets | True by reading, and now harmless: workers [stage such an update alone](bug-wide-update-size.md). Narrow chunks would cost a first round its precision. |
+| Before the first placement, the selection of wide chunks assumes unlimited budgets | True by reading, and now harmless: workers [stage such an update alone](bugs/wide-update-size.md). Narrow chunks would cost a first round its precision. |
 | The upload stagger ignores wide chunks | Reproduced and fixed: `test_upload_stagger_counts_wide_chunks`. |
 | A second client's retry compares its draft's scale, not the stored one, and does not mask again | Reproduced and fixed: `test_retry_of_a_stored_update_masks_again_after_a_registration`. |
 | The history checker permitted any power of two as a weight after one hold | Fixed. The limit is removed, and [the checker](review-fault-tests.md) permits no lower weight. |
-| A retry's fallback replaces a promoted mask | Reproduced and [fixed](bug-fallback-masking.md). |
+| A retry's fallback replaces a promoted mask | Reproduced and [fixed](bugs/fallback-masking.md). |
 
 ## A wrong mask
 
@@ -58,5 +58,5 @@ would let the operator use the old limit for any update. Delaying every lower li
 A masked fault run timed out: the 17th site's update had the new scale, and waited for a round that was paused. `submit_update` now takes that round's scale. The total
 weight may then exceed the capacity. Up to three times the capacity, a sum is right or fails the range check, and cannot wrap into the range; the leader offers the old scale only
 within that bound, and workers hold a block beyond it. A hold needs both more real weight than the capacity and a mean above a third of its bound.
-An update with the old scale is refused once the round closes, so it has a [fallback](bug-paused-round-scale.md). `start_update` keeps waiting, and is encoded once.
+An update with the old scale is refused once the round closes, so it has a [fallback](bugs/paused-round-scale.md). `start_update` keeps waiting, and is encoded once.
 The test is `test_paused_round_accepts_updates_after_a_registration`.

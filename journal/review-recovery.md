@@ -33,9 +33,9 @@ One replica ran rounds of three short-lived clients. We compared `tracemalloc` s
 | A fork during a direct read, before Linux 5.9 | Not run |
 | An erased replica's first vote takes 2.6 to 13.5 s | Partly reproduced. In 14 rejoins of an etcd member alone, it took 0.3 to 0.6 s unless it had led etcd, and 2.3 to 4.5 s if it had. The 8 s timeout in `etcd-membership.md` would explain the rest, but did not occur. |
 | One commit of 12.9 s, one slow catch-up, and download timeouts on separate machines | Not run. Each was seen once, and needs an idle host or several machines. |
-| The removal of members counts supervisors instead of voters | Reproduced and [fixed](bug-divergent-etcd-member.md) |
-| Two restores with the same `--highest-version` | Reproduced and [fixed](bug-disks-before-restore.md) |
-| The ranks' call counts survive a restart by `torchrun` | Reproduced, and [fixed on one node](bug-rendezvous-after-restart.md) |
+| The removal of members counts supervisors instead of voters | Reproduced and [fixed](bugs/divergent-etcd-member.md) |
+| Two restores with the same `--highest-version` | Reproduced and [fixed](bugs/disks-before-restore.md) |
+| The ranks' call counts survive a restart by `torchrun` | Reproduced, and [fixed on one node](bugs/rendezvous-after-restart.md) |
 
 ## Leads about forks
 
@@ -45,7 +45,7 @@ A model ran each case once, on real etcd members.
 |---|---|
 | A divergent mask node is never admitted | Ruled out for three nodes: two old disks waited for the third, wrote no marker, and stopped when it returned. Reproduced with four old disks of five, which the manual forbids. The four kept running, and admitted the fifth only with an empty disk. That stays: an admission would discard the only copy of the lost seals, and hide the loss. The manual now asks for a new key. |
 | Other founders count as no fork | Reproduced and open. Two replicas on disks from before a restore admitted the current one, which discarded its etcd data. While they were below its version 4, its `versions/` suspended the service. Once they were at version 6, it exited, and they committed version 7. The expected failure is `test_restored_member_keeps_its_data_beside_disks_from_before_the_restore`. |
-| A divergent witness stores a vote, restarts, and reports the other history's number | Reproduced in the simulation, where the number on its disk rose, and [fixed](bug-divergent-etcd-member.md#the-witnesss-versions-and-a-peer-of-030). On real processes without the fix, it was admitted before it stored a vote. |
+| A divergent witness stores a vote, restarts, and reports the other history's number | Reproduced in the simulation, where the number on its disk rose, and [fixed](bugs/divergent-etcd-member.md#the-witnesss-versions-and-a-peer-of-030). On real processes without the fix, it was admitted before it stored a vote. |
 | Forks among five replicas | Not reproduced. Three ran on snapshots, and witnesses of versions 1 and 3 returned in turn. The suspension named 1 and then 3, and outlasted a restart of one of the three. `accept-loss` refused 1. After 3, both rejoined, the second with an empty `data/`, and a round committed without two of the old three. |
 
 No fix for the founders was attempted. The check of `record_fork` is not the cause: a restore starts with new disk IDs, so no marker conflicted. Founder IDs have no order, so counting

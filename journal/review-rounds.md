@@ -11,10 +11,10 @@ A model examined each suspicion from earlier tests and reviews. Runs were on a s
 | A frozen encoder's metric has the largest count's weight | The update omits that block, and its modality's count was ignored. | `test_metric_of_a_frozen_encoder_has_the_weight_of_its_modality` |
 | A slow machine is suspended one process at a time | Only the slowest suspect was. Now its machine is, if all of its processes are suspects. | `test_machine_is_suspended_whole_if_all_of_its_processes_are_slow` |
 | A deposed leader refuses an enrollment | It did not confirm its leadership. | `test_leader_without_a_majority_does_not_refuse_an_enrollment` |
-| The example threshold uses a site's current modalities | See [the removed modality](bug-removed-modality.md). | |
-| A fetch waits for each process of a silent machine | See [the silent machine](bug-silent-machine.md). | |
+| The example threshold uses a site's current modalities | See [the removed modality](bugs/removed-modality.md). | |
+| A fetch waits for each process of a silent machine | See [the silent machine](bugs/silent-machine.md). | |
 | A raising `on_progress` in a resend locks a site out | It stopped the resend, until the site's next update from a later base resumed it. | `test_failing_progress_callback_does_not_stop_the_resend_of_an_accepted_update` |
-| A site that cannot reach one worker cannot persist | See [the unreachable worker](bug-unreachable-worker.md). | |
+| A site that cannot reach one worker cannot persist | See [the unreachable worker](bugs/unreachable-worker.md). | |
 
 ## Reproduced and open
 
@@ -29,7 +29,7 @@ A model examined each suspicion from earlier tests and reviews. Runs were on a s
 |---|---|
 | Calls time out just above 1,000 sites | `simulate tuvara --sites 1100 --scale 0.0005 --workers 2 --site-processes 2` on 4 shared cores counted every site in two rounds of 37 and 31 s. Single timeouts were not counted. A call's timeout exceeds its poll by 3 s up to 1,000 sites and by more above, so that size is no special case. |
 | A busy leader is deposed | That run had one term. The [runs at the limits](capacity.md) that lost terms were not repeated, and nothing was changed. A renewal from another thread would not survive a garbage collection, and would keep a stalled leader. |
-| Sites that cannot reach a kept worker are never counted | Already [fixed](bug-unreachable-worker.md). The thresholds for slow workers and slow leaders are unchanged, and cost only time. |
+| Sites that cannot reach a kept worker are never counted | Already [fixed](bugs/unreachable-worker.md). The thresholds for slow workers and slow leaders are unchanged, and cost only time. |
 | A NaN or an outlier in a frozen block refuses the whole update | By reading: intended. No non-finite update is counted. |
 | A lower `max_norm_ratio` judges accepted updates again | By reading: only those that the guard has still to review. |
 | Appended chunks are placed with a site count of 0 | By reading: each worker gets its quota of every block, so only the remainder is affected. |

@@ -28,7 +28,7 @@ No test could reach the rules without PyTorch and a cluster.
 A plan keeps the surviving part of its input, with the old base. Saving the merged values instead would be simpler, but each round or job that only evaluates would halve them again.
 
 `plan_merge` needs two more arguments than the record, outcome, version and status: the blocks that the site may send, and whether an earlier job's update is still pending.
-The first is also the rule for [a new modality](bug-steps-after-new-modality.md).
+The first is also the rule for [a new modality](bugs/steps-after-new-modality.md).
 
 ## Checks
 

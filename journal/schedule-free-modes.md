@@ -3,7 +3,7 @@
 **Problem.** Such an optimizer keeps an iterate `z` and its average `x`. In training mode, the parameters hold `y`, between those two.
 A load shifts all three alike, so the lead `y - x` survives every round. An update that subtracts a load in one mode from values in
 the other repeats or retracts that lead. Four expected failures showed this family, and two earlier fixes had been undone
-([bug-schedule-free-modes.md](bug-schedule-free-modes.md)).
+([bugs/schedule-free-modes.md](bugs/schedule-free-modes.md)).
 
 ## Which mode to read
 

@@ -41,7 +41,7 @@ paths restore them. No rule may refuse such a resend, or its outcome would chang
 | After the seal | Rejected | Chosen |
 |---|---|---|
 | A revocation | Count the site: the command would return and its update still enter a version. | Hold its blocks. The other sites lose one round in them. |
-| A member stays offline | Wait: one hospital could stop the federation. | Hold its blocks after the extension, [unless its update is returning](bug-slow-sealed-member.md). |
+| A member stays offline | Wait: one hospital could stop the federation. | Hold its blocks after the extension, [unless its update is returning](bugs/slow-sealed-member.md). |
 | A loss long after the deadline, as after an outage of the mask service | The ordinary extension, which has expired by then. Plaintext updates would count in the next round, but sealed ones cannot. | Restart it, three times at most. |
 | Uploads for the next round during a resend | Keep them: they cannot be folded, and may hold all staging space. | Drop them. |
 | A rollback | Commit the sealed round first, which needs the mask service. | Discard it. Its number and its bases are never used again. |

@@ -1,7 +1,7 @@
 # An interruption sends only a boundary's values
 
 **Problem.** In 0.3.1, SIGTERM read the module wherever the program was. During a validation, that sent a swapped-in average or a
-merged adapter as training. Two repairs followed ([history](bug-sigterm-in-validation.md)): a reset of frozen parameters that had
+merged adapter as training. Two repairs followed ([history](bugs/sigterm-in-validation.md)): a reset of frozen parameters that had
 changed, unless a trained one had changed by 10%, and a Lightning backup that depended on the order and hooks of other callbacks.
 Four tests of wrong values still failed, because a temporary and a permanent edit can have equal values. Since the values were
 uncertain, the exit also dropped finished steps after Ctrl-C, and searched tracebacks for a SIGTERM handler.

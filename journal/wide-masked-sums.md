@@ -1,7 +1,7 @@
 # Wide masked sums
 
 A masked word has 32 bits, and must hold `max_delta` times the weight of the whole roster. With 400 registered sites, a rare block's
-small values were [less than one unit](bug-masked-small-values.md). Sites and mask nodes of 0.3.0 had to stay in the same sums.
+small values were [less than one unit](bugs/masked-small-values.md). Sites and mask nodes of 0.3.0 had to stay in the same sums.
 
 | Option | Verdict; only the last was built |
 |---|---|

@@ -1,6 +1,6 @@
 """One score for each version, instead of pairwise comparisons. Run it at commit 56533ecf.
 
-See ../bug-absent-site-best-version.md. Prints each rule's selection in the disputed cases.
+See ../bugs/absent-site-best-version.md. Prints each rule's selection in the disputed cases.
 """
 
 import numpy as np

@@ -1,6 +1,6 @@
 """Gives pruned parameters their plain names during each of blockfed's calls under Lightning.
 
-Usage: python -m journal.alternatives.detached_pruning_mask. See ../bug-pruning-mask.md.
+Usage: python -m journal.alternatives.detached_pruning_mask. See ../bugs/pruning-mask.md.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 """Compares the version after a held block's expiry with three starts that carry half of some steps.
 
-Usage: python journal/alternatives/expired_progress.py. See ../bug-expiry-of-newest-steps.md.
+Usage: python journal/alternatives/expired_progress.py. See ../bugs/expiry-of-newest-steps.md.
 """
 
 import statistics

@@ -1,6 +1,6 @@
 """Tries to notice the first write of a swap with a `TorchFunctionMode`, in order to copy first.
 
-Usage: python journal/alternatives/swap_interception.py. See ../bug-swap-at-an-exit.md.
+Usage: python journal/alternatives/swap_interception.py. See ../bugs/swap-at-an-exit.md.
 """
 
 import contextlib

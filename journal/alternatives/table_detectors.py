@@ -1,6 +1,6 @@
 """Rules that could find an unlisted table, and rules that could hide an upload's changed rows.
 
-Run from the repository's root; needs scikit-learn. See journal/bug-unrecognized-tables.md.
+Run from the repository's root; needs scikit-learn. See journal/bugs/unrecognized-tables.md.
 """
 
 import numpy as np

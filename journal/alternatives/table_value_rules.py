@@ -1,7 +1,7 @@
 """Counts the misses and false refusals of rules that find a token table by value.
 
 Apply table_value_check.patch, then run from the repository's root with seeds as arguments.
-Needs scikit-learn. See journal/bug-unrecognized-tables.md.
+Needs scikit-learn. See journal/bugs/unrecognized-tables.md.
 """
 
 import copy

@@ -1,4 +1,4 @@
-"""Lightning's `ModelPruning` ends the job. See journal/bug-pruning-mask.md."""
+"""Lightning's `ModelPruning` ends the job. See journal/bugs/pruning-mask.md."""
 
 import pytest
 

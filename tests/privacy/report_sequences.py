@@ -1,7 +1,7 @@
 """Seeded sequences of reports, with renamed, copied and changed features.
 
 `python -m tests.privacy.report_sequences FIRST_SEED COUNT` classifies those that reveal a change.
-See journal/bug-statistics-history.md.
+See journal/bugs/statistics-history.md.
 """
 
 import logging

@@ -1,4 +1,4 @@
-"""An exit without `copy_progress` writes no swapped weights. See journal/bug-swap-at-an-exit.md."""
+"""An exit without `copy_progress` writes no swapped weight. See journal/bugs/swap-at-an-exit.md."""
 
 from blockfed import Client
 from blockfed.testing import LocalCluster

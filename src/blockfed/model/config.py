@@ -34,7 +34,7 @@ from blockfed.model.record import (
 MAX_STALENESS_LIMIT = 1000
 MAX_BLOCK_COUNT = 4096
 MAX_CHUNK_BYTES = 16 << 20
-DEFAULT_MIN_MIXED_EXAMPLES = 8192  # see journal/bug-head-threshold.md
+DEFAULT_MIN_MIXED_EXAMPLES = 8192  # see journal/bugs/head-threshold.md
 LEGACY_MIN_MIXED_EXAMPLES = 512  # of a federation from before 0.3.1 that stores no value
 
 

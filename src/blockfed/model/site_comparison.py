@@ -1,4 +1,4 @@
-"""Decides which of two versions is better. See journal/bug-absent-site-best-version.md."""
+"""Decides which of two versions is better. See journal/bugs/absent-site-best-version.md."""
 
 import functools
 from collections.abc import Collection, Container, Iterable, Mapping

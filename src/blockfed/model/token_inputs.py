@@ -1,4 +1,4 @@
-"""Finds the inputs that may have an unlisted token table. See journal/bug-unlisted-tables.md."""
+"""Finds the inputs that may have an unlisted token table. See journal/bugs/unlisted-tables.md."""
 
 from collections import Counter, defaultdict
 from collections.abc import Collection

@@ -169,6 +169,6 @@ def _has_long_path(connection: socket.socket) -> bool:
 def _size_receive_buffer(connection: socket.socket) -> None:
     # The buffer grows to fit this mark and stays after the reset. SO_RCVBUF would be capped by
     # net.core.rmem_max, and would disable the autotuning that long links need. A buffer that
-    # cannot grow also drops packets. See journal/bug-locked-receive-buffer.md.
+    # cannot grow also drops packets. See journal/bugs/locked-receive-buffer.md.
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, RECEIVE_WINDOW_BYTES)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)

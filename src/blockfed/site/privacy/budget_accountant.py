@@ -16,7 +16,7 @@ from blockfed.protocol.budget import Charges, Mechanism
 StepCounts = Counter[tuple[float, float]]  # by noise multiplier and sample rate
 
 # The PRV accountant's FFT rounds delta by about 4e-17 for each step.
-# See journal/bug-dp-small-delta.md.
+# See journal/bugs/dp-small-delta.md.
 DELTA_ERROR_PER_STEP = 2**-51
 MIN_ROUNDED_STEP_COUNT = 1000  # the error of fewer steps is that of the transform itself
 

@@ -1,6 +1,6 @@
 """Authenticates and encrypts the charges that a site stores in the cluster.
 
-See journal/privacy-review.md and journal/bug-policy-on-the-wire.md.
+See journal/privacy-review.md and journal/bugs/policy-on-the-wire.md.
 """
 
 import hashlib

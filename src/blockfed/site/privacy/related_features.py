@@ -1,6 +1,6 @@
 """Finds a small cell that two features' summaries determine, if one is computed from the other.
 
-See journal/bug-statistics-under-another-name.md.
+See journal/bugs/statistics-under-another-name.md.
 """
 
 from collections import defaultdict

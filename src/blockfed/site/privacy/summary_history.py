@@ -1,7 +1,7 @@
 """A site's earlier summaries, because two that differ by a few values reveal those values.
 
 A summary stays under the name with which it was sent. A new one is compared with all of them,
-except those that the reports show to be of another column. See journal/bug-statistics-history.md.
+except those that the reports show to be of another column. See journal/bugs/statistics-history.md.
 """
 
 import hashlib

@@ -1,6 +1,6 @@
 """Finds a counted update that another copy of the site's directory has sent, as before a restore.
 
-See journal/bug-restored-steps-after-an-update.md.
+See journal/bugs/restored-steps-after-an-update.md.
 """
 
 import asyncio

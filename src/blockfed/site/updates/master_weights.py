@@ -1,7 +1,7 @@
 """Removes the rounding error from float32 master weights that started from a 16-bit cast.
 
 A cast moves two almost equal values on either side of a midpoint in opposite directions, and
-training in float32 does not. See journal/bug-master-weight-rounding.md.
+training in float32 does not. See journal/bugs/master-weight-rounding.md.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 """Reads a module that no longer matches the federation's model, in order to save its values.
 
-No update may use these tensors. See journal/bug-pruning-mask.md.
+No update may use these tensors. See journal/bugs/pruning-mask.md.
 """
 
 import copy

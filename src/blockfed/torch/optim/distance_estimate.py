@@ -1,7 +1,7 @@
 """Keeps Prodigy's step size valid when progress returns between `backward` and `step`.
 
 Prodigy multiplies each gradient by `p0` minus the weights. That step's gradient belongs to the
-weights without the progress, so the difference must too. See journal/bug-prodigy-reference.md.
+weights without the progress, so the difference must too. See journal/bugs/prodigy-reference.md.
 """
 
 import contextlib

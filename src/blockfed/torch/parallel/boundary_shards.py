@@ -1,6 +1,6 @@
 """Host copies of a rank's private shards, which another thread can send while the rank is blocked.
 
-See journal/bug-steps-at-an-exit.md.
+See journal/bugs/steps-at-an-exit.md.
 """
 
 from collections.abc import Mapping

@@ -1,7 +1,7 @@
 """Lets FSDP2's ranks act on an overdue signal after the same number of collectives.
 
 A rank that raised anywhere else could leave another blocked in one, without its shards. Nothing
-runs before the signal is overdue. See journal/bug-signal-in-a-sharded-validation.md.
+runs before the signal is overdue. See journal/bugs/signal-in-a-sharded-validation.md.
 """
 
 import contextlib

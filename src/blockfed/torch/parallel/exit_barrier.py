@@ -1,6 +1,6 @@
 """A barrier for ranks that leave a loop, which tells a late rank from one that will never leave.
 
-A thread on each rank answers while its main thread is busy. See journal/bug-late-rank.md.
+A thread on each rank answers while its main thread is busy. See journal/bugs/late-rank.md.
 
 With FSDP2, a rank waits up to 30 minutes for the others to leave the loop, 30 s after SIGTERM, and
 10 s if another waits for it in a collective. In the continuous loop, it waits 10 s after an

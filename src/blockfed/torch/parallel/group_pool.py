@@ -1,6 +1,6 @@
 """Gloo groups that later loops reuse, because each one keeps file descriptors and threads.
 
-See journal/bug-gloo-group-leak.md for why none is destroyed.
+See journal/bugs/gloo-group-leak.md for why none is destroyed.
 """
 
 import contextlib

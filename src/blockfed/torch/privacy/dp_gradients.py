@@ -1,4 +1,4 @@
-"""The sum of clipped per-patient gradients. See journal/bug-dp-patient-rows.md."""
+"""The sum of clipped per-patient gradients. See journal/bugs/dp-patient-rows.md."""
 
 import contextlib
 import functools

@@ -1,4 +1,4 @@
-"""Opacus's hooks, attached for one batch at a time. See journal/bug-dp-ordinary-layers.md."""
+"""Opacus's hooks, attached for one batch at a time. See journal/bugs/dp-ordinary-layers.md."""
 
 import contextlib
 import warnings

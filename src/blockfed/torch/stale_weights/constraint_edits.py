@@ -1,7 +1,7 @@
 """Recognizes by value the edits that normalize or center a tensor's rows or columns.
 
 If a version violates such a constraint, its edit lands near the site's earlier values, as a stale
-checkpoint would. See journal/bug-partial-revert.md.
+checkpoint would. See journal/bugs/partial-revert.md.
 """
 
 from functools import cached_property

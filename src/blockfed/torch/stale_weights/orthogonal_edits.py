@@ -1,7 +1,7 @@
 """Recognizes by value the edits that replace a matrix P with its own orthogonal factor Q.
 
 A stale checkpoint may be orthogonal too. But P Q^T is symmetric only for the polar factor, and
-triangular only for that of a QR decomposition. See journal/bug-false-stale-orthogonalization.md.
+triangular only for that of a QR decomposition. See journal/bugs/false-stale-orthogonalization.md.
 """
 
 from collections import defaultdict

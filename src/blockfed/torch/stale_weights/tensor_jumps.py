@@ -1,7 +1,7 @@
 """Finds single tensors that a stale checkpoint has replaced between optimizer steps.
 
 A `Trajectory` judges a block as a whole, from a few of its tensors. This check reads a short run
-of every tensor, in one operation. See journal/bug-partial-revert.md.
+of every tensor, in one operation. See journal/bugs/partial-revert.md.
 """
 
 import itertools

@@ -1,7 +1,7 @@
 """Ends the term if a follower reaches a group that the leader does not, and all the others too.
 
 A follower in that group's region does not suffice: it may reach no other, and leaders would
-alternate. See journal/bug-region-blame.md.
+alternate. See journal/bugs/region-blame.md.
 """
 
 import asyncio

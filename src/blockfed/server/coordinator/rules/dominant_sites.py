@@ -2,7 +2,7 @@
 
 A masked weight is fixed, so they sit out until the block advances: a void before each seal would
 double every upload. That follows from the previous ledger, before the update is accepted.
-See journal/bug-dominant-sites.md.
+See journal/bugs/dominant-sites.md.
 """
 
 import math

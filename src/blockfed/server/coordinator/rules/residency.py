@@ -1,4 +1,4 @@
-"""Where the sums of restricted, unmasked updates may go. Pure. See journal/bug-region-tensors.md.
+"""Where the sums of restricted, unmasked updates may go. Pure. See journal/bugs/region-tensors.md.
 
 A site's `allowed_regions` binds its group's sum of each tensor that it has changed, unless K sites
 of that group have changed the tensor. A set of tensors is a mask, like `unchanged_mask`.

@@ -1,7 +1,7 @@
 """Finds what failed transfers of sums between groups have in common: a machine, or else a group.
 
 While a round has uploads or sums, the regions also probe each other, so that the first attempt
-avoids a cut link. See journal/bug-region-blame.md.
+avoids a cut link. See journal/bugs/region-blame.md.
 """
 
 import asyncio
