@@ -61,5 +61,5 @@ So a commit with Nesterov still waits until each voter has received M: at least 
 - **That a checker's alarm meant a lost residual.** One schedule was off by 0.003 in two elements. The probe's initial values and ternary steps were all exact in bfloat16, so a site
   [inferred](input-rounding.md) that it had rounded its base. Ternary probes now start off that grid.
 - The same schedules found an older fault. After damage to an archived version's snapshot, a surviving chain could take its place, and nothing wrote the snapshot again.
-- **That only failures end a worker.** Two orderly stops just after a commit lost residuals, as the same independent test showed. A draining worker now stays until a majority has them, within its 30 s.
+- **That only failures end a worker.** Two orderly stops just after a commit lost residuals, as the same independent test showed. A draining worker now stays until a majority has them, within its 30 s. That was not enough if the leader crashed meanwhile (9 of 12 timings lost them), so a holder also outlasts 10 s without a leader (0 of 12).
 - **That a ledger's claim was evidence.** The checker first accepted any recorded loss. An independent test, by a model, had a leader drop every residual without a fault, and no run failed.

@@ -74,7 +74,8 @@ def test_one_failure_at_the_commit_loses_no_residual(fault, name):
 
 
 @pytest.mark.parametrize("gap_seconds", [0, 1])
-def test_both_holders_drain_only_after_the_copy(monkeypatch, gap_seconds):
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_both_holders_drain_only_after_the_copy(monkeypatch, gap_seconds, has_failover):
     monkeypatch.setattr(residuals, "compute_offer_seconds", lambda _: 2)  # as with a large model
 
     async def scenario(simulation):
@@ -83,6 +84,9 @@ def test_both_holders_drain_only_after_the_copy(monkeypatch, gap_seconds):
         for node in sorted(next(iter(holders.values())), key=lambda node: node.name):
             simulation.injector.drain_worker(node, 15)
             await asyncio.sleep(gap_seconds)
+        if has_failover:
+            await asyncio.sleep(0.5)
+            simulation.injector.crash_node(simulation.cluster.find_leader(), 5)
         await asyncio.sleep(15)
         await simulation.wait_for_progress()
         assert list_losses(simulation) == []

@@ -393,21 +393,20 @@ class LeaderContext(LeaderTerm):
             persisted_ids=self.persisted.list_ids(worker.region),
             grant_key=self.state_store.state.grant_key,
             revoked_credentials=self.state_store.state.revoked_credentials,
-            is_needed=self._is_worker_needed(worker) or self._may_hold_residuals(worker),
+            is_needed=self._is_worker_needed(worker) or self._are_residuals_pending(),
             attestation=self.attestations.attest_state(),
             is_closing=self.is_closing,
             reader_list_id=list_id,
             reader_credentials=credential_ids,
         )
 
-    def _may_hold_residuals(self, worker: WorkerInfo) -> bool:
-        """Return whether the replicas may still have to read the latest residuals from `worker`."""
+    def _are_residuals_pending(self) -> bool:
+        """Return whether the replicas may still have to read the latest residuals from workers."""
         status, latest = self.residual_status, self.state_store.round.parent
         return (
             bool(latest.residual_digests)
             and self.state_store.state.supports_feature(Feature.LATE_RESIDUALS)
             and status.stored_digest != latest.digest
-            and any(other.worker_id == worker.worker_id for other in status.workers)
         )
 
     def _is_worker_needed(self, worker: WorkerInfo) -> bool:

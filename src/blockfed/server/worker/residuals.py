@@ -24,6 +24,10 @@ class HeldResiduals:
     def __init__(self) -> None:
         self._residuals: dict[int, dict[int, HeldResidual]] = {}  # by version number and chunk
 
+    @property
+    def is_empty(self) -> bool:
+        return not self._residuals
+
     def add_residual(self, number: int, chunk_index: int, residual: HeldResidual) -> None:
         """Replace that of an earlier candidate for version `number`, which can no longer commit."""
         residuals = self._residuals.setdefault(number, {})

@@ -41,6 +41,7 @@ from blockfed.storage.disk_monitor import DiskMonitor
 from blockfed.transport.download import ChunkDownloader
 from blockfed.transport.rerouting import OpenTunnel, ReroutingNetwork
 
+FAILOVER_GRACE_SECONDS = 8.0
 REGISTRATION_INTERVAL_SECONDS = 0.2
 PERSISTED_DIRECTORY_NAME = "persisted"
 
@@ -138,10 +139,14 @@ class Worker:
         )
 
     async def drain_shard(self, timeout: float) -> None:
-        """Return once the other workers have taken over this one's chunks, or after `timeout`."""
+        """Return once the other workers have taken over this one's chunks, or after `timeout`.
+
+        Without a leader, only a holder of residuals waits, and only for the length of a failover.
+        """
         self._is_draining = True
         deadline = get_monotonic_time() + timeout
-        while self.has_leader() and get_monotonic_time() < deadline:
+        grace_seconds = 0 if self._residuals.is_empty else FAILOVER_GRACE_SECONDS
+        while self._state.has_leader(grace_seconds) and get_monotonic_time() < deadline:
             await self._changed.wait(REGISTRATION_INTERVAL_SECONDS)
             if self._state.reconcile and not self._state.reconcile.is_needed:
                 return

@@ -49,8 +49,9 @@ class WorkerState:
             self._live_upload_ids = frozenset(command.live_upload_ids)
         return True
 
-    def has_leader(self) -> bool:
-        return get_monotonic_time() - self._reconciled_at < RECONCILE_TIMEOUT_SECONDS
+    def has_leader(self, grace_seconds: float = 0) -> bool:
+        silent_seconds = get_monotonic_time() - self._reconciled_at
+        return silent_seconds < RECONCILE_TIMEOUT_SECONDS + grace_seconds
 
     def get_revoked_ids(self) -> tuple[str, ...] | None:
         return self.reconcile.revoked_credentials if self.reconcile else None
