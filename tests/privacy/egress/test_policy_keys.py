@@ -9,13 +9,21 @@ import pytest
 from blockfed import Client, ConfigurationError, PolicyError
 from blockfed.protocol.errors import ErrorCode, RequestError
 from blockfed.protocol.sites import SUBMIT_UPDATE
-from blockfed.site.privacy.policy import DEFAULT_POLICY, SitePolicy, TelemetryName
+from blockfed.site.privacy.policy import (
+    DEFAULT_POLICY,
+    SitePolicy,
+    TelemetryName,
+    TooFewExamplesError,
+)
 from tests.privacy.egress.support import TIMEOUT, submit_update
 from tests.support import intercept_calls
 
 EXAMPLE_LINES = dict(re.findall(r"(?m)^# (\w+) = (.*)$", DEFAULT_POLICY.split("# [diff")[0]))
-# The examples of these keys forbid the update.
-EXPECTED_ERRORS = {"allowed_regions": ConfigurationError}
+# The examples of these keys forbid the update. Each value is an error type and its message.
+EXPECTED_ERRORS = {
+    "allowed_regions": (ConfigurationError, "allowed_regions"),
+    "token_modalities": (TooFewExamplesError, "threshold is 0, and this site's minimum is 8,192"),
+}
 TELEMETRY_LISTS = [[], *([name] for name in get_args(TelemetryName))]
 
 
@@ -38,7 +46,8 @@ def test_example_of_the_default_policy(cluster, site, key):
     (site / "policy.toml").write_text(DEFAULT_POLICY.replace(f"# {key} = ", f"{key} = "))
 
     if key in EXPECTED_ERRORS:
-        with pytest.raises(EXPECTED_ERRORS[key], match=key):
+        error_type, message = EXPECTED_ERRORS[key]
+        with pytest.raises(error_type, match=message):
             submit_and_commit(cluster, site)
     else:
         assert submit_and_commit(cluster, site) == ["head"]
