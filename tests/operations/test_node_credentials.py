@@ -4,6 +4,7 @@ import asyncio
 import shutil
 import socket
 import ssl
+import tempfile
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
@@ -42,7 +43,10 @@ def reissue_credentials(cluster, directory, validity):
 def fetch_etcd_certificate(node):
     credentials_directory = node.directory / "etcd-credentials"
     context = ssl.create_default_context(cafile=credentials_directory / "ca.pem")
-    context.load_cert_chain(credentials_directory / "credential.pem")
+    with tempfile.NamedTemporaryFile() as copy:  # OpenSSL reads twice, and a renewal may intervene
+        copy.write((credentials_directory / "credential.pem").read_bytes())
+        copy.flush()
+        context.load_cert_chain(copy.name)
     port = read_record(node.directory / "replica.json", ReplicaConfig).members[0].etcd_client_port
     with (
         socket.create_connection(("127.0.0.1", port), 10) as connection,
